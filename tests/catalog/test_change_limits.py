@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from collections import Counter
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -16,6 +18,8 @@ from splitrank.catalog.changes import ChangeWriter
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
 from splitrank.catalog.item import CatalogBusyError, CatalogError, Variant
 from splitrank.catalog.maintenance import _Indexer
+from splitrank.catalog.sku_index import PRODUCT_MASK
+from splitrank.catalog.source import compute_item_keys, scan_for_skus
 from splitrank.catalog.variants import resolve_item
 
 DAY_SECONDS = 86400
@@ -60,16 +64,19 @@ async def test_pending_change_times_out_but_a_removal_does_not(tmp_path):
     assert ([each.upsert for each in removed.changes], removed.base) == ([None], None)
 
 
-async def test_concurrent_recalls_share_a_commit_and_scan_nothing(tmp_path, monkeypatch):
-    monkeypatch.setattr("splitrank.catalog.recalls.ItemFinder.find_entries", None)
+async def test_concurrent_recalls_share_a_commit_and_a_scan(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.recalls.scan_for_skus", scan := Mock(wraps=scan_for_skus))
     items = [create_item(index, skus=(f"S{index}", f"M{index}")) for index in range(10)]
     async with open_catalog(tmp_path, items) as catalog:
         names = ["item-0", "S1", "M1", "S2", "absent"]
         for is_recalled, count in ((True, 7), (False, 10)):
+            scan.reset_mock()
+            blob_count = len((await read_head(catalog.store)).source)
             results = await asyncio.gather(
                 *(catalog.writer.set_recalls([name], is_recalled=is_recalled) for name in names)
             )
             assert len({each.revision for each in results}) == 1
+            assert scan.call_count == blob_count
             assert [each.updated_count for each in results] == [1, 1, 0, 1, 0]
             assert [each.unknown_item_ids for each in results] == [[], [], [], [], ["absent"]]
             assert results[2].recalled_item_ids == ["item-1"] * is_recalled
@@ -84,6 +91,20 @@ async def test_recall_of_a_shared_sku_hides_all_its_products(tmp_path, owner_cou
         await catalog.store.commit(expected={}, puts={HEAD_KEY: encode_head(head)})
         await catalog.writer.set_recalls(["N/A"], is_recalled=True)
         assert (await catalog.get_served_items()).keys() == {"item-0"}
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+async def test_recall_finds_products_that_share_a_row_of_the_sku_index(tmp_path, is_dropped):
+    names = [f"product-{index}" for index in range(2000)]
+    keys = (compute_item_keys(names) & PRODUCT_MASK).tolist()
+    shared_key = Counter(keys).most_common(1)[0][0]
+    first_id, second_id = (name for name, key in zip(names, keys, strict=True) if key == shared_key)
+    items = [create_item(1, item_id=item_id, skus=("S",)) for item_id in (first_id, second_id)]
+    async with open_catalog(tmp_path, [create_item(0), *items]) as catalog:
+        if is_dropped:
+            await send_events(catalog, {"item_id": first_id, "skus": ["M"]})
+        await catalog.writer.set_recalls(["S"], is_recalled=True)
+        assert (await catalog.get_served_items()).keys() == {"item-0", *[first_id] * is_dropped}
 
 
 async def test_recalls_beyond_a_limit_are_refused_alone(tmp_path, monkeypatch):

@@ -1,4 +1,7 @@
-"""Starting and lifting recalls. Concurrent requests share a commit, and the SKU index finds products."""
+"""Starting and lifting recalls. Concurrent requests share a commit, and one scan for their SKUs.
+
+The SKU index cannot replace the scan: two products of one SKU may share a row there.
+"""
 
 import asyncio
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -19,14 +22,11 @@ from splitrank.catalog.item import CatalogError
 from splitrank.catalog.rebuilds import Rebuilder
 from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.sku_index import find_owner_ids
 from splitrank.catalog.source import SourceEntry, find_entries
 from splitrank.catalog.validation import clean_item_id
 from splitrank.store.interface import Store
 
 MAX_RECALL_COUNT = 100_000
-# The index tells a SKU's products apart by 16 bits, so it may lack some of this many.
-_MIN_SCANNED_OWNER_COUNT = 4
 
 
 def _create_result(
@@ -75,24 +75,13 @@ class RecallWriter:
         assert isinstance(result, RecallResult)
         return result
 
-    async def _find_items(self, head: CatalogHead, finder: ItemFinder) -> dict[str, SourceEntry]:
-        """Return the items that have one of the names of `finder` as their `item_id` or a SKU."""
-        if head.has_sku_index:
-            view, tables = await self._builder.load_view(head), await self._builder.load_tables(head.source)
-            owner_ids = await asyncio.to_thread(
-                find_owner_ids, view, [*finder.names], _MIN_SCANNED_OWNER_COUNT
-            )
-            if all(len(each) < _MIN_SCANNED_OWNER_COUNT for each in owner_ids.values()):
-                return await asyncio.to_thread(find_entries, tables, finder.names.union(*owner_ids.values()))
-        return await self._builder.find_items(head, finder)
-
     async def _commit_requests(self, requests: Sequence[Change], *, is_recalled: bool) -> list[RecallResult]:
         skus = {name: normalize_sku(name) or name for each in requests for name in each.refreshed_item_ids}
         builder, finder = self._builder, ItemFinder([*skus, *skus.values()])
         results: list[RecallResult] = []
 
         async def change_recalls(head: CatalogHead) -> CatalogHead:
-            old, entries = await builder.load_recalls(head), await self._find_items(head, finder)
+            old, entries = await builder.load_recalls(head), await builder.find_items(head, finder)
             # Unless a name is an `item_id`, it also stands for the SKU as that is stored.
             aliases = {name: name if name in entries else sku for name, sku in skus.items()}
             names = dict.fromkeys([*aliases, *aliases.values()])
@@ -119,10 +108,8 @@ class RecallWriter:
             return head
 
         head = await self._rebuilder.migrate()
-        with suppress(
-            MissingBlobError
-        ):  # If that needs a scan, others then wait only for that of later blobs.
-            await self._find_items(head, finder)
+        with suppress(MissingBlobError):  # Other commits then wait only for the scan of later blobs.
+            await builder.find_items(head, finder)
         await self._committer.commit_next_head(change_recalls)
         return results
 

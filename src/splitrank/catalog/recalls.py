@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from splitrank.catalog.blobs import BlobReference
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.source import SourceEntry, SourceTable, find_entries, find_skus
+from splitrank.catalog.source import SourceEntry, SourceTable, find_entries, find_skus, scan_for_skus
 from splitrank.tables.rows import strip_zero_fraction
 
 
@@ -92,7 +92,7 @@ class ItemFinder:
     async def find_entries(self, tables: Mapping[BlobReference, SourceTable]) -> dict[str, SourceEntry]:
         for blob, table in tables.items():
             if blob not in self._scanned_blobs:
-                self._item_ids.update(await asyncio.to_thread(find_skus, table.read_entries(), self.names))
+                self._item_ids.update(await asyncio.to_thread(scan_for_skus, table, self.names))
         self._scanned_blobs = set(tables)
         return await asyncio.to_thread(find_entries, [*tables.values()], [*self._item_ids])
 

@@ -52,12 +52,19 @@ class _Entry(Protocol):
     def item_id(self) -> str: ...
 
 
+class _ItemSkus(msgspec.Struct, gc=False):
+    """Decoding skips the other fields of a CatalogItem."""
+
+    skus: tuple[str, ...] = ()
+
+
 EncodedEntry = tuple[str, int, msgspec.Raw]
 Descriptions = dict[str, tuple[int, ItemDescription]]  # By identifier, with the item number.
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(list[SourceEntry])
 _LAZY_BATCH_DECODER = msgspec.msgpack.Decoder(list[EncodedEntry])
 _DESCRIPTION_BATCH_DECODER = msgspec.msgpack.Decoder(list[tuple[str, int, ItemDescription | None]])
+_SKU_BATCH_DECODER = msgspec.msgpack.Decoder(list[tuple[str, int, _ItemSkus | None]])
 _ITEM_DECODER = msgspec.msgpack.Decoder(CatalogItem | None)
 
 
@@ -218,6 +225,12 @@ def find_skus(entries: Iterable[SourceEntry], skus: frozenset[str]) -> dict[str,
     """Return those of `skus` that `entries` have, by item identifier."""
     items = (entry.item for entry in entries if entry.item) if skus else ()
     return {item.item_id: skus.intersection(item.skus) for item in items if not skus.isdisjoint(item.skus)}
+
+
+def scan_for_skus(table: SourceTable, skus: frozenset[str]) -> list[str]:
+    """Return the `item_id` of each entry of `table` that has one of `skus`."""
+    rows = (row for batch in table.batches for row in _SKU_BATCH_DECODER.decode(zlib.decompress(batch)))
+    return [item_id for item_id, _, item in rows if item and not skus.isdisjoint(item.skus)]
 
 
 def find_owner_ids(tables: Iterable[SourceTable], identifiers: frozenset[str]) -> set[str]:
