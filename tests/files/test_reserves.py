@@ -37,6 +37,33 @@ async def test_holder_fetches_no_uploads_into_their_reserve(tmp_path):
         await wait_until(path.exists)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("node_count", "roomy_count"), [(3, 0), (3, 1), (5, 2)])
+async def test_lost_copy_is_fetched_once_the_group_has_reached_the_reserve(tmp_path, node_count, roomy_count):
+    """Records keep growing after the last file fitted, so no disk of the same size has room for all files."""
+    settings = {"gateway": {"worker_count": 1}}
+    async with (
+        VirtualFaults(tmp_path, node_count=node_count, kinds=(), settings=settings) as faults,
+        await open_stores(faults.cluster.config) as stores,
+    ):
+        await faults.procedures.wait_for_store()
+        entry = await FileStore(stores.control).put_file(
+            "shards/test", b"content", priority=SpacePriority.LOW, requires_all_holders=True
+        )
+        for machine in faults.machines[roomy_count:]:
+            get_node_host(machine.node).disk.free_bytes = RESERVED_BYTES[SpacePriority.LOW] - (400 << 20)
+        (disk := get_node_host(faults.machines[-1].node).disk).free_bytes = RESERVED_BYTES[
+            SpacePriority.NORMAL
+        ]
+        (path := get_copy_path(faults.machines[-1], 0, entry)).unlink()
+        await asyncio.sleep(70)
+        assert not path.exists()
+        disk.free_bytes = RESERVED_BYTES[SpacePriority.LOW] - (400 << 20)
+        await wait_until(path.exists)
+        await faults.procedures.wait_for_store()
+        assert all(len(list(get_copy_path(each, 0, entry).parent.iterdir())) == 1 for each in faults.machines)
+
+
 async def test_concurrent_copies_share_the_free_space(tmp_path):
     async with SqliteStore(tmp_path / "store.sqlite3") as store:
         files, priority = FileStore(attach_local_holder(store, tmp_path / "files")), SpacePriority.URGENT

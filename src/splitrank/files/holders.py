@@ -1,17 +1,22 @@
 """How a process reaches the nodes that hold a group's files."""
 
+import asyncio
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from enum import IntEnum
 
-from splitrank.environment import get_monotonic_time
+from msgspec.structs import replace
+
+from splitrank.environment import get_monotonic_time, get_random
 from splitrank.files.entries import SHARD_KEY_PREFIX, FileEntry
 from splitrank.files.format import Content
 from splitrank.store.interface import FileAccess, StoreUnavailableError
+from splitrank.store.quota import StoreFullError
 
 PART_BYTES = 1 << 20  # The unit of transfers.
 _SUSPICION_SECONDS = 30.0
+_SPACE_PROBE_TIMEOUT_SECONDS = 5.0
 
 
 class SpacePriority(IntEnum):
@@ -60,6 +65,19 @@ class Holder(CopySource):
     @abstractmethod
     async def store_copy(self, entry: FileEntry, content: Content, priority: SpacePriority) -> None:
         """Return once the copy is durable. Raise StoreFullError or StoreUnavailableError."""
+
+    async def is_known_full(self, entry: FileEntry, priority: SpacePriority) -> bool:
+        """Return whether it answers that it has no space for a new file like `entry`.
+
+        Every release checks the space first, and then refuses a name without a record, so nothing is stored.
+        """
+        unlisted_entry = replace(entry, nonce=get_random().randbytes(8).hex())
+        try:
+            async with asyncio.timeout(_SPACE_PROBE_TIMEOUT_SECONDS):
+                await self.store_copy(unlisted_entry, b"", priority)
+        except (StoreFullError, StoreUnavailableError, TimeoutError) as error:
+            return isinstance(error, StoreFullError)
+        return False
 
     @abstractmethod
     async def purge_copies(self) -> bool:

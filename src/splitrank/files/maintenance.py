@@ -7,6 +7,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import AsyncIterable, Callable, Hashable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import ClassVar
 
@@ -324,12 +325,23 @@ class FileHolder(CopyKeeper):
         is_urgent = entry.name in self._scrubber.damaged_names or entry.key.startswith(CATALOG_KEY_PREFIX)
         priority = SpacePriority.URGENT if is_urgent else get_space_priority(entry.key)
         reader = CopyReader(sources, [*self._list_peers(includes_leaving=False), self.directory])
-        parts = reader.read_parts(entry, checks_digest=False)  # The writer does.
+        read_parts = partial(reader.read_parts, entry, checks_digest=False)  # The writer does.
         try:
-            await self.receive_copy(entry, parts, priority)
+            await self.receive_copy(entry, read_parts(), priority)
         except StoreFullError:
             await reader.read_range(entry, 0, min(entry.size, 1))  # Free space would not help a lost file.
-            raise
+            if priority is not SpacePriority.LOW or not await self._has_group_reached_reserve(entry):
+                raise
+            await self.receive_copy(entry, read_parts(), SpacePriority.NORMAL)
+
+    async def _has_group_reached_reserve(self, entry: FileEntry) -> bool:
+        """Return whether no majority accepts a new file like `entry`, which this disk has just refused.
+
+        Then the records grow instead, into the reserve, and no disk of the others' size could be rebuilt.
+        """
+        peers = self._list_peers(includes_leaving=False)
+        answers = await asyncio.gather(*(peer.is_known_full(entry, SpacePriority.LOW) for peer in peers))
+        return 2 * answers.count(False) <= len(peers) + 1
 
     async def _fetch_lacking_copies(self, retry_seconds: float = _MIN_RETRY_SECONDS) -> None:
         """Make one attempt for each."""
