@@ -130,6 +130,15 @@ def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     return _get_runner().run(coroutine, context=contextvars.copy_context())
 
 
+def check_data_directory(data_directory: Path) -> None:
+    """A command shares the node's catalog cache and, with SQLite, its store, and may create their files."""
+    if not data_directory.is_dir() or data_directory.stat().st_uid != os.geteuid():
+        raise SplitRankError(
+            f"data_directory {data_directory} is absent or belongs to another user; run this command "
+            "on a machine whose node has started, as the node's user"
+        )
+
+
 def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[ResultT]]) -> ResultT:
     """Connect to the cluster of `config_path`, and return the result of `action`, run on most nodes' time."""
     from splitrank.admin.operator import open_operator
@@ -139,12 +148,7 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
     from splitrank.membership.heartbeats import measure_clock_offset
 
     config = load_node_config(config_path)
-    # The operator shares the node's catalog cache and, with SQLite, its store.
-    if not config.data_directory.is_dir() or config.data_directory.stat().st_uid != os.geteuid():
-        raise SplitRankError(
-            f"data_directory {config.data_directory} is absent or belongs to another user; run this command "
-            "on a machine whose node has started, as the node's user"
-        )
+    check_data_directory(config.data_directory)
 
     async def run_action() -> ResultT:
         async with open_operator(config, timeout=_STORE_TIMEOUT_SECONDS) as operator:

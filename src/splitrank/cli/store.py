@@ -13,6 +13,7 @@ from splitrank.cli.common import (
     ConfigOption,
     ExecutableOption,
     JsonOption,
+    check_data_directory,
     console,
     lower_priority,
     print_json,
@@ -62,7 +63,7 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
     from splitrank.membership.topology import list_zone_risks
 
     async def check_files_and_uploads() -> None:
-        async with await open_stores(node_config) as stores:
+        async with await open_stores(node_config, is_command=True) as stores:
             holder = create_sqlite_holder(node_config, stores.control)
             if holder and (problem := await holder.find_problem()):
                 raise SplitRankError(f"the store is damaged, because {problem}")
@@ -85,6 +86,8 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         raise typer.Exit(1)
     for group_index in sorted({status.group_index for status in statuses}):
         run_coroutine(check_group(node_config, group_index))
+    if node_config.store.backend == "sqlite" and not node_config.is_gateway_node:
+        check_data_directory(node_config.data_directory)
     run_coroutine(check_recovery_finished(node_config))
     run_coroutine(check_files_and_uploads())
 

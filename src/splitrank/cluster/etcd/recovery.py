@@ -169,7 +169,7 @@ async def _mark_lost_log_group(config: NodeConfig, stores: Stores, group_index: 
 
 
 async def check_recovery_finished(config: NodeConfig) -> None:
-    async with await open_stores(config) as stores:
+    async with await open_stores(config, is_command=True) as stores:
         if await is_recovery_pending(stores):
             raise SplitRankError("a recovery is starting its epoch; if that lasts, see the nodes' logs")
         if record := await read_latest_record(stores.control):
