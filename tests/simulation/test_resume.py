@@ -24,7 +24,7 @@ from splitrank.membership.lost_nodes import get_lost_names
 from splitrank.membership.topology import get_topology
 from splitrank.simulation.scenarios.file_invariants import get_copy_path
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable
-from splitrank.simulation.virtual.machines import VirtualFaults
+from splitrank.simulation.virtual.machines import VirtualFaults, get_node_host
 from splitrank.simulation.workload import TimelineEvent
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual_time]
@@ -236,3 +236,19 @@ async def test_resume_requires_a_valid_copy_of_each_file_on_some_survivor(tmp_pa
         else:
             assert await resume_groups(operator.config, ["node-3"], 120)
             await faults.procedures.wait_for_store()
+
+
+async def test_resume_waits_for_the_inventory_of_a_slow_survivor(tmp_path):
+    async with start_cluster(tmp_path) as (faults, operator):
+        survivors = faults.machines[:2]
+        entry = await FileStore(operator.stores.control).put_file(
+            "test/file", b"content", requires_all_holders=True
+        )
+        await asyncio.sleep(3)
+        names = await lose_machines(faults)
+        for machine in survivors:
+            get_copy_path(machine, 0, entry).write_bytes(b"damage")
+            get_node_host(machine.node).disk.read_seconds = 3
+        with pytest.raises(SplitRankError, match="node-1, node-2 did not list its files"):
+            await resume_groups(operator.config, names, 120)
+        assert not any(get_lost_names(machine.node.config) for machine in survivors)

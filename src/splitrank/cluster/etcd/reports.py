@@ -87,6 +87,10 @@ class ReportClient(PeerClient):
         body = await self.send_request(node, _INVENTORY_PATH.format(group_index))
         return msgspec.json.decode(body, type=FileInventory) if body else None
 
+    async def may_have_inventory(self, node: NodeAddress, group_index: int) -> bool:
+        """Return False only if the node answers that its release keeps none."""
+        return await self.has_route(node, _INVENTORY_PATH.format(group_index)) is not False
+
     async def fetch_report(
         self, node: NodeAddress, group_index: int, override: Override | None = None, *, includes_log: bool
     ) -> MemberReport | None:

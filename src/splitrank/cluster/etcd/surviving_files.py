@@ -10,7 +10,7 @@ from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.files.entries import parse_name
 from splitrank.files.holders import FileLostError, HolderSet
-from splitrank.files.inventory import list_unconfirmed_names
+from splitrank.files.inventory import FileInventory, list_unconfirmed_names
 from splitrank.files.reading import CopyReader
 from splitrank.membership.placement import get_group_nodes
 from splitrank.store.interface import Store
@@ -19,14 +19,39 @@ _POLL_INTERVAL_SECONDS = 0.5
 _PROGRESS_TIMEOUT_SECONDS = 30.0
 
 
+async def _fetch_inventories(
+    client: ReportClient, nodes: Sequence[NodeAddress], group_index: int
+) -> list[FileInventory]:
+    """Raise unless each node that keeps one answers, because a late node may have the only list."""
+    deadline = get_monotonic_time() + _PROGRESS_TIMEOUT_SECONDS
+
+    async def fetch_inventory(node: NodeAddress) -> FileInventory | None:
+        while (inventory := await client.fetch_inventory(node, group_index)) is None:
+            if not await client.may_have_inventory(node, group_index):
+                return None
+            if get_monotonic_time() > deadline:
+                late_names.append(node.name)
+                return None
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return inventory
+
+    late_names: list[str] = []
+    inventories = await asyncio.gather(*map(fetch_inventory, nodes))
+    if late_names:
+        raise SplitRankError(
+            f"{', '.join(sorted(late_names))} did not list its files within {_PROGRESS_TIMEOUT_SECONDS:g} s; "
+            "check its disk, and repeat the command"
+        )
+    return list(filter(None, inventories))
+
+
 async def _wait_for_verification(
     client: ReportClient, nodes: Sequence[NodeAddress], group_index: int
 ) -> set[str]:
     """Return the names of the files without a verified copy, once the holders verify no more of them."""
     pending_count, deadline = 0, 0.0
     while True:
-        answers = await asyncio.gather(*(client.fetch_inventory(node, group_index) for node in nodes))
-        names = list_unconfirmed_names(inventories := list(filter(None, answers)))
+        names = list_unconfirmed_names(inventories := await _fetch_inventories(client, nodes, group_index))
         if not (count := sum(len(names & each.unverified_names) for each in inventories)):
             return names
         if count != pending_count:
