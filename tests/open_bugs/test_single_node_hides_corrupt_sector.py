@@ -1,0 +1,41 @@
+import asyncio
+import random
+
+import pytest
+
+from splitrank.admin.operator import open_operator
+from splitrank.catalog.item import CatalogItem
+from splitrank.cluster.etcd.database import get_database_path
+from splitrank.membership.connections import get_sqlite_path
+from splitrank.membership.placement import get_group_directory
+from splitrank.simulation.scenarios.file_faults import damage_sector
+from splitrank.simulation.virtual.machines import VirtualFaults, get_node_host
+
+
+@pytest.mark.slow
+@pytest.mark.virtual_time
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="SQLite's database is not compared with the device, and etcd's only voter just logs a difference",
+)
+@pytest.mark.parametrize("backend", ["sqlite", "etcd"])
+async def test_corrupt_sector_of_the_only_database_is_repaired_or_reported(tmp_path, backend):
+    """The page cache has the only valid copy, which the machine's next restart loses."""
+    store_settings = {"backend": backend, "integrity_check_interval_seconds": 2}
+    settings = {"gateway": {"worker_count": 1}, "store": store_settings}
+    async with (
+        VirtualFaults(tmp_path, node_count=1, kinds=(), settings=settings) as faults,
+        open_operator(config := faults.cluster.config) as operator,
+    ):
+        await operator.import_catalog([CatalogItem("item")])
+        await asyncio.sleep(10)
+        earlier_warnings = set((await operator.get_status()).warnings)
+        disk, path = get_node_host(faults.machines[0].node).disk, get_sqlite_path(config)
+        if backend == "etcd":
+            path = get_database_path(get_group_directory(config, 0))
+        damage_sector(random.Random(0), disk, path)
+        await asyncio.sleep(20)
+        new_warnings = set((await operator.get_status()).warnings) - earlier_warnings
+        is_repaired = path not in disk.device_contents
+    assert is_repaired or new_warnings
