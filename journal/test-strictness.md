@@ -178,3 +178,22 @@ The review also read the product's changes to erasures, holds, withdrawals, the 
   had followed. All passed, and each of two planted faults in the choice of a bound failed. The test took two minutes on three cores, and is not in the suite.
 - **Accidental reversions.** Of the commits since 0.4.0 that return a file to an earlier content, only edcca70e looks unintended. That search misses the reversion of part of a file.
 - **A script that asked 0.4.0 for surfaces** still fails its four checks. Three use the old calls, and pass with a personal slate, `open_surface` and `rank_items`. The fourth hides 300 items, and exactly the first 44 return, as the limit of 256 says.
+
+## Review of the fixes to files, stalled disks, resumes and members' records
+
+An independent model-run review read each change that these commits made to an existing test, fixture, checker or seeded workload. Two had lost a case, and both have it again.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 57d00470 | Odd seeds of `test_seeded_faults.py` roll the disk back after the last damage | **Restored.** The restart found that damage, so only even seeds ended with a check of the running scrubber. Odd seeds now do both |
+| 5de9b7cd | The test of an eviction and two lost disks gives each record a position, and its expected failure passes | **Restored.** Its passing case had reports without positions, as 0.5.0 sends them, and is now a test of its own |
+| c91ae7cf | `FileChecker` excuses a damaged copy only until its disk is replaced, and sees corrupt sectors | Stricter |
+| 57d00470 | `FileChecker` requires a rebuilt disk to have no corrupt copy, and two more defects are planted | Stricter. `_has_content` is the earlier comparison |
+| c91ae7cf | 30% of the damage to copies is a sector, and a quarter of the disks' faults is a stall | As strict. Every earlier kind remains at the same rate of faults, so each is rarer, and a seed draws other faults than before |
+| c91ae7cf | `test_single_node_deletes_garbage_and_reports_a_damaged_copy` expects another warning | As strict. The earlier advice was wrong, and the new text has the number of files |
+| c91ae7cf | `test_hung_disk_gets_no_further_reads` patches another module | Unchanged assertions |
+| 73c5a30b | `test_backup_with_files_is_restored_and_erased_again` has four more cases | Stricter. The earlier two expect the same 3 and 0 files, and also the filed sequence |
+| 73c5a30b | `check_recovery`, `test_command_recovers_a_single_node` and `test_resume_that_coincides_with_a_recovery_or_an_upgrade_starts_an_ordinary_epoch` check more output | Stricter |
+| 3810a73d, 0b7ad242 | A tenth of the seeds ends with a partition, and tests import moved modules | Stricter. The partition has its own random source, and follows the earlier checks |
+
+The other changes to tests only add new ones. The product is weaker than 0.5.0 in one case, which `tests/open_bugs/test_resume_accepts_replaced_batch.py` shows: [a resume without a digest](bug-resume-during-upgrade.md) can accept a retry again.

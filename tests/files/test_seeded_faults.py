@@ -127,11 +127,12 @@ async def simulate_files(directory, seed):
                 await process.wait_for_exit()
                 assert not process.main_task.done() or process.main_task.result() is None
             await faults.procedures.wait_for_store()
-            machine = await file_faults._damage_copies()  # No later write replaces these files.
-            if seed % 2:
-                async with machine.roll_back_disk():  # Its image has the damage.
-                    pass
+            await file_faults._damage_copies()  # No later write replaces these files.
             await checker.check_healed()
+            if seed % 2:
+                async with (await file_faults._damage_copies()).roll_back_disk():  # Its image has the damage.
+                    pass
+                await checker.check_healed()
             await commands.check_files(stores)
         watcher.cancel()
     return ledger

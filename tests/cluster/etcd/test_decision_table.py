@@ -475,6 +475,12 @@ def test_group_reseeds_after_an_eviction_and_the_loss_of_two_disks_of_five(
     assert [decide_without_quorum(name, reports).action for name in reports].count(RESEED) == 1
 
 
+def test_group_reseeds_after_a_recorded_eviction_without_the_positions_of_records():
+    reports = create_reports_after_eviction("ABCE", None)
+    reports = {name: replace(report, members_position=None) for name, report in reports.items()}
+    assert [decide_without_quorum(name, reports).action for name in reports].count(RESEED) == 1
+
+
 @pytest.mark.parametrize(
     ("first_position", "second_position"),
     [((2, 3), None), ((0, 0), (2, 8)), ((2, 9), (2, 8)), ((2, 3), (3, 10))],
