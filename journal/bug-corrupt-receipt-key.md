@@ -6,7 +6,9 @@
 - **Fix.** A store node's heartbeat has the key's digest. A worker whose key most store nodes contradict is `failing`, and refuses devices. A gateway node takes the files that most store nodes share.
 - **Rejected.** Resolving every receipt without its MAC: another device's receipt must stay invalid. A checksum in the file would not detect another cluster's key.
 - **Cost.** A digest in each heartbeat. The operator must copy the key and restart the node.
-- **Limits.** A single node has nothing to compare with, and neither has a node that starts while the store is down.
+- **Without other nodes.** A single node, or one that starts while the store is down, compares its key with digests of the last key's two halves, in its data directory. If one half matches,
+  or the key is blank, the key is corrupt, unless most store nodes have it. A key that differs wholly is a replacement, as before a restore, so a plain checksum would not do.
+- **Limits.** Such a node misses damage to both halves, and damage from before its first start on this release.
 - **Test.** `tests/cluster/test_receipt_key.py`.
 
 ## A tie at a join

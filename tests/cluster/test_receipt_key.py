@@ -12,6 +12,7 @@ from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.cluster.joining import _JoinResponse, _select_receipt_key, format_join_credential, join_cluster
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress, load_node_config
+from splitrank.gateway.receipt_key import ReceiptKeyChecker
 from splitrank.membership.probes import NodeState
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.files import write_atomically
@@ -19,14 +20,33 @@ from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import StoreUnavailableError
 
 
+@pytest.mark.parametrize(
+    ("corrupt_key", "is_corrupt"),
+    [
+        (lambda key: key[:-1] + bytes([key[-1] ^ 1]), True),
+        (lambda key: key + b"\n", True),
+        (lambda key: key[:5], True),
+        (lambda _: bytes(32), True),
+        (lambda key: key[::-1], False),  # Another cluster's, as before a restore.
+    ],
+)
+def test_corrupt_key_is_told_from_a_replaced_one(tmp_path: Path, corrupt_key, is_corrupt: bool) -> None:
+    key = bytes(range(32))
+    errors = [ReceiptKeyChecker(tmp_path, each).error for each in (key, *[corrupt_key(key)] * 2, key)]
+    assert list(map(bool, errors)) == [False, is_corrupt, is_corrupt, False]
+
+
 @pytest.mark.slow
-async def test_node_with_a_corrupt_receipt_key_serves_no_device_until_it_is_repaired(tmp_path: Path) -> None:
-    async with run_cluster(tmp_path, node_count=3) as (cluster, operator):
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_node_with_a_corrupt_receipt_key_serves_no_device_until_it_is_repaired(
+    tmp_path: Path, node_count: int
+) -> None:
+    async with run_cluster(tmp_path, node_count=node_count) as (cluster, operator):
         node = cluster.store_nodes[-1]
 
         async def has_states(expected: NodeState) -> bool:
             states = {each.name: each.state for each in (await operator.get_status()).nodes}
-            return states.pop(node.config.name) is expected and set(states.values()) == {NodeState.READY}
+            return states.pop(node.config.name) is expected and set(states.values()) <= {NodeState.READY}
 
         key = (path := SecretFiles(node.config.secrets_directory).receipt_key).read_bytes()
         for content, expected in [(bytes([key[0] ^ 1]) + key[1:], NodeState.FAILING), (key, NodeState.READY)]:

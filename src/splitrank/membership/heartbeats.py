@@ -221,6 +221,9 @@ class MembershipFollower:
         """Return whether most store nodes have another receipt key."""
         return self._has_key_majority(lambda each: each.receipt_key_digest not in ("", key_digest))
 
+    def is_receipt_key_confirmed(self, key_digest: str) -> bool:
+        return self._has_key_majority(lambda each: each.receipt_key_digest == key_digest)
+
     def _has_key_majority(self, condition: Callable[[Heartbeat], bool]) -> bool:
         """Stopped nodes count if a live one agrees. This node does not count: its file may be newer."""
         nodes = get_topology(self._config).active_nodes
