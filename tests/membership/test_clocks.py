@@ -1,6 +1,7 @@
 """One node's wrong clock starts no sale, ends no campaign, and does not stop the rotation of ticket seeds."""
 
 import asyncio
+import contextlib
 import time
 from datetime import UTC, datetime
 from random import Random
@@ -12,6 +13,7 @@ import pytest
 from fixtures.admin import create_headers
 from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
+from fixtures.virtual_shop import open_shop
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cli.common import run_operator
@@ -29,6 +31,7 @@ from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.wire import encode_message
 from splitrank.simulation.server_faults.injector import ServerFaults
+from splitrank.simulation.virtual.machines import get_node_host
 from splitrank.store.sqlite import SqliteStore
 
 
@@ -139,6 +142,31 @@ async def test_seeds_rotate_daily_after_a_clock_was_ahead(tmp_path):
             with shift_clock(day * 86401):
                 await rotate_ticket_seeds(store, lambda: None)
         assert len(decode_seeds(await store.get_value(TICKET_SEEDS_KEY))) == 5
+
+
+@pytest.mark.virtual_time
+@pytest.mark.parametrize("restarted_roles", [("follower", "gateway"), ()], ids=["processes", "node"])
+async def test_restart_during_an_outage_keeps_the_majority_time(tmp_path, restarted_roles):
+    async with open_shop(tmp_path, gateway_node_count=2) as shop:
+        node = shop.nodes[-1]
+        await asyncio.sleep(3)  # Each node saves its snapshot.
+        for store_node in shop.nodes[:3]:
+            get_node_host(store_node).is_connected = False
+        get_node_host(node).clock_skew_seconds += 7200
+        await asyncio.sleep(10)
+        for role in restarted_roles:
+            shop.get_process(node, role).exit(1)
+        if not restarted_roles:
+            await node.kill()
+            await node.start()
+
+        async def read_served_time():
+            with contextlib.suppress(ConnectionRefusedError):
+                if (response := await shop.post_sync(node, shop.encode_sync("phone"), "")).status == 200:
+                    return decode_sync_body(response.body).response.unix_time
+            return None
+
+        assert await wait_until(read_served_time) == pytest.approx(get_unix_time(), abs=3)
 
 
 @pytest.mark.slow

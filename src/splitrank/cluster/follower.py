@@ -71,7 +71,7 @@ async def run_follower(
         services.append(feed.poll_store(store, keys, [MEMBERSHIP_PREFIX], config.time_scale))
         if has_stream_port(config):
             services.append(_serve_other_nodes(config, FollowedStore(store, feed), feed))
-    fetcher = SnapshotFetcher(config, store, feed)
+    fetcher = SnapshotFetcher(config, store, feed, membership.clock)
     writable_prefixes = TOKEN_ARMS_PREFIX, PROGRESS_PREFIX
     relay = ReplicaRelay(store, get_range, writable_prefixes, feed, fetcher.fetch_snapshot, (CHUNK_PREFIX,))
     relay.add_reader(ReplicaReader(config, store))

@@ -37,11 +37,11 @@ def load_node_correction(config: NodeConfig) -> ClockCorrection:
 
 async def publish_node_correction(config: NodeConfig, membership: MembershipFollower) -> NoReturn:
     """The caller runs `membership`."""
-    clock = membership.clock
-    clock.offset_seconds = get_environment().correction.offset_seconds
+    clock, loaded = membership.clock, get_environment().correction
+    clock.offset_seconds, clock.is_settled = loaded.offset_seconds, loaded.is_settled
     while True:
-        correction = ClockCorrection(clock.offset_seconds)
-        if clock.is_settled and correction != load_node_correction(config):
+        correction = ClockCorrection(clock.offset_seconds, clock.is_settled)
+        if (clock.is_settled or clock.offset_seconds) and correction != load_node_correction(config):
             with contextlib.suppress(FileNotFoundError):  # The supervisor recreates a deleted directory.
                 write_atomically(_get_path(config), msgspec.msgpack.encode(correction))
         await sleep_until_tick(_POLL_INTERVAL_SECONDS if clock.is_settled else SETTLING_POLL_SECONDS)
@@ -56,7 +56,7 @@ def follow_node_clock(config: NodeConfig) -> Iterator[None]:
     async def follow_file() -> NoReturn:
         while True:
             await sleep_until_tick(_POLL_INTERVAL_SECONDS if correction.is_settled else SETTLING_POLL_SECONDS)
-            if (loaded := load_node_correction(config)).is_settled:
+            if (loaded := load_node_correction(config)).is_settled or loaded.offset_seconds:
                 correction.assign(loaded)
 
     task = asyncio.create_task(follow_file())

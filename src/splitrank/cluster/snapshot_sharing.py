@@ -33,7 +33,7 @@ from splitrank.cluster.etcd.stored_revisions import list_member_files, merge_rev
 from splitrank.cluster.node_signatures import is_signed_by_node, sign_as_node
 from splitrank.cluster.peers import GATEWAY_PATH_PREFIX
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.environment import get_monotonic_time, get_random
+from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.files.client import FileStore
 from splitrank.gateway.startup_snapshot import (
@@ -43,6 +43,7 @@ from splitrank.gateway.startup_snapshot import (
     encode_snapshot,
     get_disk_path,
 )
+from splitrank.membership.clocks import MajorityClock
 from splitrank.membership.placement import get_group_directory, get_group_nodes
 from splitrank.membership.proxied_store import get_stream_port, has_stream_port
 from splitrank.membership.topology import get_topology
@@ -72,6 +73,7 @@ class _Response(msgspec.Struct, frozen=True):
     key_digests: frozenset[bytes]
     topology_revision: int
     content: bytes
+    unix_time: float = 0.0  # 0 unless the node knows that of most store nodes.
 
 
 # Returns the HTTP status, and the response if that is 200.
@@ -172,7 +174,9 @@ class SnapshotServer:
         return snapshot
 
     def _create_response(self, content: bytes) -> web.Response:
-        response = _Response(_list_key_digests(self._config), get_topology(self._config).revision, content)
+        config, correction = self._config, get_environment().correction
+        unix_time = get_unix_time() if correction.is_settled or correction.offset_seconds else 0.0
+        response = _Response(_list_key_digests(config), get_topology(config).revision, content, unix_time)
         return web.Response(body=msgspec.msgpack.encode(response))
 
     async def _send_snapshot(self, request: web.Request) -> web.Response:
@@ -222,7 +226,8 @@ class SnapshotServer:
 
 
 class SnapshotFetcher:
-    def __init__(self, config: NodeConfig, store: Store, feed: ReadFeed) -> None:
+    def __init__(self, config: NodeConfig, store: Store, feed: ReadFeed, clock: MajorityClock) -> None:
+        self._clock = clock
         self._config = config
         self._store = store
         self._feed = feed
@@ -330,7 +335,10 @@ class SnapshotFetcher:
         try:
             async with self._open_request(session, node, path) as response:
                 body = await response.read()
-                return response.status, msgspec.msgpack.decode(body, type=_Response) if response.ok else None
+                decoded = msgspec.msgpack.decode(body, type=_Response) if response.ok else None
+                if decoded and decoded.unix_time:
+                    self._clock.record_peer_time(decoded.unix_time)
+                return response.status, decoded
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return HTTPStatus.SERVICE_UNAVAILABLE, None
 

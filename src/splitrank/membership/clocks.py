@@ -37,6 +37,11 @@ class MajorityClock:
         """A store node's clock showed `unix_time` shortly after this process's `monotonic_time`."""
         self._samples[node_name] = unix_time, monotonic_time
 
+    def record_peer_time(self, unix_time: float) -> None:
+        """Adopt the majority's time from a running node, because this one has started during an outage."""
+        if self.offset_seconds is None:
+            self.offset_seconds = unix_time - get_monotonic_time()
+
     def record_poll(self, store_names: Collection[str], heartbeat_times: Mapping[str, float]) -> None:
         """`heartbeat_times` are those of the nodes' last heartbeats, which may be old, by node name."""
         self._poll_count += 1
