@@ -6,8 +6,10 @@
 TypeScript. All four do if the campaign names other items.
 
 **Cause.** `can_show_absent_item` in `sdk/python/splitrank/device/product_page.py` and `isWithheld` in `sdk/typescript/src/device/product-page.ts`
-withhold the items of every held campaign, whatever its period.
+withheld the items of every held campaign, whatever its period.
 
-**Open.**
+**Fix.** Only a running campaign withholds an item. The ranked items of earlier pages are checked again whenever a campaign starts or ends.
 
-**Test.** `tests/open_bugs/test_future_burial_withholds_related_items.py`.
+**Cost.** A ranking with such items lists the running campaigns.
+
+**Test.** `tests/device/test_future_campaigns.py`, and the scenario "campaign periods" of `tests/device/test_product_identity.py`.

@@ -30,5 +30,15 @@ Keeping the tile without its price fails in the same way, for the items' availab
 
 The list of withdrawals ended far below that bound, at 64 items. [A later entry](bug-short-withdrawal-list.md) extends it.
 
+**A longer list.** With 40,000 items, we raised the limit of 8,192 withdrawals to 65,536 in a trial, and watched an unchanged tile outside the library.
+
+| Changed prices between two syncs | 3,000 | 8,000 | 12,000 | 30,000 |
+|---|---|---|---|---|
+| Limit of 8,192 | Kept, 2.4 KB | Kept, 4.2 KB | Removed | Removed |
+| Limit of 65,536 | Kept, 2.4 KB | Kept, 4.2 KB | Kept, 4.9 KB | Removed, 5.5 KB |
+
+The tile still went at 30,000, where the device keeps only 16,384 items. The response grows with the changes, and devices of 0.5.0 refuse one with a longer list.
+So the trial only moved the limit, and we did not keep it. `tests/open_bugs/test_device_lacks_catalog_facts.py` shows the case.
+
 **Test.** `test_tiles_stay_with_current_prices_while_their_items_change_slots` and `tile-list.test.ts`. `test_tile_stays_after_its_item_has_left_the_library_until_its_offer_changes` and
 `test_tile_has_its_new_price_or_is_removed_while_the_changed_prices_exceed_one_response` cover the other two cases.

@@ -57,17 +57,20 @@ function createListColumns({ columns: held }: Pool, items: ParsedItem[], rows: n
   return columns;
 }
 
-/** Return a test of whether a name, with its key, is of a hidden product. */
-function createHiddenMatcher({ pool, products, behaviour: { hiddenItems } }: Feed) {
+/** Return a test of whether a name, with its key, is of a hidden product. `rowsByKey` has the hidden rows. */
+function createHiddenMatcher(
+  { pool, products, behaviour: { hiddenItems } }: Feed,
+  rowsByKey: Map<number, number>,
+  mayHaveSkus: boolean,
+) {
   const [keys, unheldKeys, skuCodes] = [new Set(hiddenItems), new Set(hiddenItems), new Set<number>()];
   const hidden: Product[] = [...products.tiles.values()].filter(({ itemId }) =>
     containsKey(keys, computeKey(itemId)),
   );
-  findRowsByKey(pool, [...keys]).forEach((row, key) => {
+  rowsByKey.forEach((row, key) => {
     if (!containsKey(keys, key)) return;
-    const product = readProduct(pool, row);
-    hidden.push(product);
-    if (product.source) unheldKeys.delete(key) || unheldKeys.delete(key >>> 0);
+    if (mayHaveSkus) hidden.push(readProduct(pool, row));
+    if (pool.columns.availability[row] === 1) unheldKeys.delete(key) || unheldKeys.delete(key >>> 0);
   });
   for (const key of unheldKeys) {
     const owners = products.listSkuOwners(pool, key);
@@ -89,13 +92,20 @@ function createHiddenMatcher({ pool, products, behaviour: { hiddenItems } }: Fee
 export function rankGivenItems(feed: Feed, items: ParsedItem[], orderWeight: number): number[] {
   const { pool } = feed;
   const nameKeys = items.map(({ name }) => computeKey(name));
-  const rowsByKey = findRowsByKey(pool, nameKeys);
+  const rowsByKey = findRowsByKey(pool, nameKeys.concat(...feed.behaviour.hiddenItems));
   const rows = nameKeys.map((key) => rowsByKey.get(key) ?? -1);
   const columns = createListColumns(pool, items, rows);
   const scorer = feed.createScorer();
   const scores = scorer?.scoreColumns(columns);
   scorer?.release();
-  const matchHidden = feed.behaviour.hiddenItems.size > 0 ? createHiddenMatcher(feed) : undefined;
+  const matchHidden =
+    feed.behaviour.hiddenItems.size > 0
+      ? createHiddenMatcher(
+          feed,
+          rowsByKey,
+          rows.some((row) => pool.columns.availability[row] !== 1),
+        )
+      : undefined;
   const keys = new Float64Array(items.length);
   for (let index = 0; index < keys.length; index++) {
     const score = scores ? scores[index] - orderWeight * Math.log1p(index) : 0;
