@@ -10,6 +10,7 @@ from fixtures.catalog import IndexClient, create_item, create_items, open_catalo
 from splitrank.admin.lookup_api import CatalogLookups
 from splitrank.candidates.personal_slates import Candidate
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.device.candidates import build_candidate_set
 from splitrank.device.personal_slate import PersonalItems, merge_personal_slate
 from splitrank.device.product_page import can_show_absent_item
 from splitrank.protocol.messages import MIN_BLOCK_COUNT
@@ -104,7 +105,8 @@ async def test_personal_slate_and_product_page_of_a_lost_revision_are_withheld(t
             items.columns["availability"] == 1
         )
         prices = [items.get_text("price", slot).decode() for slot in is_shown.nonzero()[0]]
-        return prices + [related_item.regular_price] * can_show_absent_item(related_item, client.cache)
+        can_show = can_show_absent_item(related_item, build_candidate_set(client.cache, 0), [])
+        return prices + [related_item.regular_price] * can_show
 
     operator = SimpleNamespace(config=SimpleNamespace(is_gateway_node=False))
     lookups, client = CatalogLookups(operator), IndexClient(max_block_count=MIN_BLOCK_COUNT)
