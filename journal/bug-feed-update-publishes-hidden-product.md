@@ -14,6 +14,6 @@ to a subset of the columns that is detected as another format but has the import
 
 **Cost.** After an import with such a column, an update's new product needs it too, even if empty. The update names the skipped products.
 
-**Not changed.** If only an update had the status column, the product that it removed is new to a later row with a title.
+**Open.** If only an update had the status column, the product that it removed is new to a later row with a title (`tests/open_bugs/test_ambiguous_feed_rows.py`).
 
 **Test.** `tests/catalog/readers/test_partial_rows.py`.

@@ -14,6 +14,9 @@ may then be no offer's `id`. The same row in a plain `id,price` file is refused.
 
 **Cost.** A scan of the catalog if a row names a stored product that has SKUs.
 
-**Not changed.** An `id` that is no stored offer still names the group of that number, as the product's own row does in other feeds.
+An `id` that is a group but no stored offer is refused too, unless the import had rows of the products themselves.
+
+**Open.** In a file with groups, an offer without one is taken for the own row of the group with its number (`tests/open_bugs/test_ambiguous_feed_rows.py`). Some feeds do
+have such rows, and only other products' rows could tell the two apart.
 
 **Test.** `tests/catalog/readers/test_identifier_kinds.py`.

@@ -93,6 +93,15 @@ def test_plain_id_of_both_an_offer_and_a_group_is_refused(catalog, imported):
     assert catalog.list_prices() == {"1": "12", "7": "400"}
 
 
+def test_offer_that_is_not_stored_does_not_name_the_group_of_its_number(catalog):
+    catalog.import_file(GROUPED_FEED)
+    update = FEED("<item><g:id>1</g:id><g:price>12</g:price></item>")
+    with pytest.raises(CatalogError, match="'1' is a stored item_group_id, but no stored offer"):
+        catalog.update_file(update)
+    catalog.update_file(update, columns={"item_id": "id"})
+    assert catalog.list_prices() == {"1": "12", "7": "500"}
+
+
 def test_parent_that_names_two_variable_products_is_refused(catalog):
     rows = (
         "1,variable,HAT,Hat,1,,\n2,variation,S,S,1,20,{}\n3,variable,HAT,Hut,1,,\n4,variation,S,S,1,25,{}\n"

@@ -61,6 +61,13 @@ def find_offer_groups(
         for name, item_id in sorted(pairs):
             if name in group_ids:
                 raise _create_collision_error(catalog, name, item_id)
+    elif layout.format in MERCHANT_FORMATS and not layout.has_parent_rows:
+        offer_ids = {name for name, _ in pairs}
+        if unknown_ids := {key for key in group_ids - offer_ids if items[key].has_variants}:
+            raise CatalogError(  # The offer is new or was left out.
+                f"{catalog.path}: {min(unknown_ids)[:80]!r} is a stored item_group_id, but no stored offer;"
+                f" add the offer's item_group_id, or pass {format_id_option(catalog)} for the whole group"
+            )
     return pairs
 
 
