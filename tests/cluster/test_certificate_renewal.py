@@ -10,7 +10,7 @@ from fixtures.waiting import wait_until
 from splitrank.cluster import supervisor
 from splitrank.cluster.joining import _JoinResponse, _select_response
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.gateway.certificate import read_certificates
+from splitrank.runtime.certificate_files import read_certificates
 
 
 def shift_clock(days):

@@ -14,8 +14,8 @@ from splitrank.gateway.certificate import (
     find_identity_error,
     get_expiry_time,
     get_renewal_deadline,
-    read_certificates,
 )
+from splitrank.runtime.certificate_files import read_certificates
 
 KEY_FACTORIES = {
     "P-256": lambda: ec.generate_private_key(ec.SECP256R1()),

@@ -49,9 +49,10 @@ from splitrank.config.node import (
 )
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.gateway.certificate import find_identity_error, read_certificates
+from splitrank.gateway.certificate import find_identity_error
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
 from splitrank.membership.topology import Topology, get_topology, save_topology
+from splitrank.runtime.certificate_files import read_certificates
 from splitrank.runtime.files import get_file_stamp, write_atomically
 from splitrank.runtime.resources import get_core_count
 from splitrank.runtime.secrets import (

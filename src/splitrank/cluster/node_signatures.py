@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
-from splitrank.gateway.certificate import read_certificates
+from splitrank.runtime.certificate_files import read_certificates
 from splitrank.runtime.secrets import SecretFiles, read_secret
 
 _MAX_NAME_LENGTH = 64  # Of a certificate's common name.

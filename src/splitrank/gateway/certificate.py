@@ -16,18 +16,12 @@ from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
-from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.certificate_files import read_certificates
+from splitrank.runtime.secrets import SecretFiles
 
 _MAX_NOTICE = datetime.timedelta(days=14)
 
 logger = logging.getLogger(__name__)
-
-
-def read_certificates(path: Path) -> list[x509.Certificate]:
-    try:
-        return x509.load_pem_x509_certificates(read_secret(path))
-    except ValueError as error:
-        raise SplitRankError(f"{path} is not a PEM certificate chain: {error}") from error
 
 
 def get_expiry_time(chain: list[x509.Certificate]) -> float:
