@@ -5,17 +5,15 @@ import base64
 import os
 import re
 
-import aiohttp
 import pytest
 from aiohttp import test_utils, web
 from msgspec.structs import replace
-from prometheus_client.parser import text_string_to_metric_families
 
 from fixtures.admin import serve_api
 from fixtures.cluster import count_uploads, create_items, run_cluster
 from fixtures.conformance import VECTORS, approximate
 from fixtures.image_host import LOOPBACK_LIMITS, create_pictured_items, draw_photo, serve_images
-from fixtures.native_app import HostError
+from fixtures.native_app import HostError, count_answered_datagrams
 from fixtures.scripted_gateway import create_token
 from fixtures.seeds import get_seed_count
 from fixtures.waiting import wait_until
@@ -56,17 +54,6 @@ async def play_scene(app):
     tiles = await app.call("getNextTiles", count=12)
     assert all(tile["isReranked"] for tile in tiles)
     return [tile["category"] for tile in tiles]
-
-
-async def count_answered_datagrams(cluster):
-    headers = {"Authorization": f"Bearer {cluster.secret_files.admin_credential.read_text()}"}
-    samples = []
-    for node in cluster.nodes:
-        async with aiohttp.request("GET", f"{node.config.admin_url}/metrics", headers=headers) as response:
-            families = text_string_to_metric_families(await response.text())
-            samples += [sample for family in families for sample in family.samples]
-    name = "splitrank_gateway_datagrams_total"
-    return sum(each.value for each in samples if each.name == name and "answered" in each.labels.values())
 
 
 async def test_scene_over_tls_and_udp_on_three_nodes_and_then_offline(start_app, tmp_path):

@@ -105,7 +105,11 @@ async def test_phone_replaces_a_corrupt_file_uploads_and_restarts_offline(tmp_pa
             pytest.skip("kotlinc is not on PATH")
         variables["BRIDGE_JAR"] = tmp_path / "bridge.jar"
         (socket_source,) = (EXPO_DIRECTORY / "node_modules/@splitrank/react-native").rglob("UdpSockets.kt")
-        sources = [socket_source, TEST_DIRECTORY / "SocketBridge.kt"]
+        sources = [
+            socket_source,
+            socket_source.with_name("AddressOrder.kt"),
+            TEST_DIRECTORY / "SocketBridge.kt",
+        ]
         await run_program("kotlinc", *sources, "-include-runtime", "-d", variables["BRIDGE_JAR"])
     await bundle_script("phone.mjs", tmp_path)
     # The next test corrupts the records file, whose loss must prevent the upload.

@@ -15,6 +15,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fixtures.dead_addresses import DEAD_ADDRESSES, HOST, drop_packets, patch_resolver
 from fixtures.waiting import wait_until
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.store import grpc_channel
@@ -223,3 +224,18 @@ def test_each_request_ends_once_whatever_the_server_sends(frames, chunk_bytes):
         assert [recorder.end_count for recorder in recorders] == [1, 1]
 
     asyncio.run(feed_frames())
+
+
+@pytest.mark.parametrize("is_accepting", [False, True])
+async def test_channel_reaches_the_last_address_of_its_host(monkeypatch, is_accepting):
+    async def is_connected():
+        with contextlib.suppress(RpcError):
+            return await channel.get_connection()
+
+    patch_resolver(monkeypatch, [DEAD_ADDRESSES[0], "127.0.0.1"])
+    server = await asyncio.start_server(lambda _, writer: writer.write(EMPTY_SETTINGS), "127.0.0.1")
+    port = server.sockets[0].getsockname()[1]
+    channel = GrpcChannel(f"http://{HOST}:{port}")
+    with contextlib.closing(server), drop_packets(port, is_accepting=is_accepting):
+        await wait_until(is_connected)
+        await channel.close()

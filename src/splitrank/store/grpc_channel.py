@@ -17,6 +17,7 @@ from urllib.parse import unquote, urlsplit
 
 import grpc
 
+from splitrank.protocol.addresses import AddressOrder
 from splitrank.runtime.events import discard_future
 from splitrank.store.http2 import Http2Connection, Request, encode_headers
 
@@ -124,6 +125,8 @@ class GrpcChannel:
         self._task: asyncio.Task[None] | None = None  # It connects, and then checks the connection.
         self._attempt_ended = asyncio.Event()
         self._lookup: asyncio.Future[Any] | None = None
+        self._address_order = AddressOrder()
+        self._tried_address: tuple[str, int] | None = None  # The latest of the current attempt.
         self._connect_error = ""
         self._call_time = 0.0
         self._is_closed = False
@@ -181,10 +184,13 @@ class GrpcChannel:
     async def _keep_connected(self) -> None:
         loop = asyncio.get_running_loop()
         while loop.time() < self._call_time + _IDLE_SECONDS:
+            self._tried_address = None
             try:
                 async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
                     self._connection = connection = await self._open_connection()
             except (OSError, ValueError) as error:
+                if self._tried_address:
+                    self._address_order.record_failure(*self._tried_address)
                 self._end_attempt(str(error) or "timeout")
                 await asyncio.sleep(_RECONNECT_DELAY_SECONDS)
             else:
@@ -232,7 +238,8 @@ class GrpcChannel:
 
     async def _open_tcp_connection(self, host: str, port: int) -> Http2Connection:
         loop, error = asyncio.get_running_loop(), OSError(f"{host} has no address")
-        for address in await self._resolve_host(host):
+        for address in self._address_order.sort_addresses(await self._resolve_host(host), port):
+            self._tried_address = address, port
             try:
                 transport, connection = await loop.create_connection(
                     Http2Connection,

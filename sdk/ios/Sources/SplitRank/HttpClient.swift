@@ -6,26 +6,46 @@ import Foundation
 
 /// Streams responses, without cookies or a cache.
 final class HttpClient: NSObject, URLSessionDataDelegate, @unchecked Sendable {
-  // It is never released, because Foundation on Linux can crash when it deallocates a session.
   static let shared = HttpClient()
 
-  private var session: URLSession!
-  // By task. Accessed only on the session's delegate queue.
-  private var requests: [Int: (followsRedirects: Bool, remainingBytes: Int, sendMessage: ([Any?]) -> Void)] = [:]
+  private let delegateQueue = OperationQueue()
+  private let sessionQueue = DispatchQueue(label: "splitrank.http")
+  // Accessed only on `sessionQueue`.
+  private var session: URLSession?
+  private var retiredSessions: [URLSession] = []
+  // Accessed only on `delegateQueue`.
+  private var requests: [ObjectIdentifier: (followsRedirects: Bool, remainingBytes: Int, sendMessage: ([Any?]) -> Void)] = [:]
 
-  private override init() {
-    super.init()
-    let configuration = URLSessionConfiguration.ephemeral
-    (configuration.httpCookieStorage, configuration.urlCache, configuration.urlCredentialStorage) = (nil, nil, nil)
-    session = URLSession(configuration: configuration, delegate: self, delegateQueue: nil)
+  private override init() { delegateQueue.maxConcurrentOperationCount = 1 }
+
+  private func createTask(_ request: URLRequest) -> URLSessionTask {
+    sessionQueue.sync {
+      let configuration = URLSessionConfiguration.ephemeral
+      (configuration.httpCookieStorage, configuration.urlCache, configuration.urlCredentialStorage) = (nil, nil, nil)
+      session = session ?? URLSession(configuration: configuration, delegate: self, delegateQueue: delegateQueue)
+      return session!.dataTask(with: request)
+    }
+  }
+
+  /// Let later requests open new connections. With HTTP/2, a cancelled request leaves its dead connection in the session.
+  private func retireSession(_ retired: URLSession) {
+    sessionQueue.sync {
+      guard retired === session else { return }
+      session = nil
+      #if canImport(FoundationNetworking)
+        retiredSessions.append(retired)  // Foundation on Linux can crash when it deallocates a session.
+      #else
+        retired.finishTasksAndInvalidate()
+      #endif
+    }
   }
 
   /// Return a function that cancels `request`. It fails after the chunk that exceeds `maxBytes`.
   func sendRequest(_ request: URLRequest, followsRedirects: Bool, maxBytes: Int, sendMessage: @escaping ([Any?]) -> Void)
     -> () -> Void
   {
-    let task = session.dataTask(with: request)
-    session.delegateQueue.addOperation { self.requests[task.taskIdentifier] = (followsRedirects, maxBytes, sendMessage) }
+    let task = createTask(request)
+    delegateQueue.addOperation { self.requests[ObjectIdentifier(task)] = (followsRedirects, maxBytes, sendMessage) }
     task.resume()
     return task.cancel
   }
@@ -36,23 +56,24 @@ final class HttpClient: NSObject, URLSessionDataDelegate, @unchecked Sendable {
   ) {
     guard let response = response as? HTTPURLResponse else { return completionHandler(.cancel) }
     let headers = Dictionary(response.allHeaderFields.map { ("\($0.key)".lowercased(), "\($0.value)") }) { $1 }
-    requests[dataTask.taskIdentifier]?.sendMessage(["response", Double(response.statusCode), try? formatJson(headers)])
+    requests[ObjectIdentifier(dataTask)]?.sendMessage(["response", Double(response.statusCode), try? formatJson(headers)])
     completionHandler(.allow)
   }
 
   func urlSession(_: URLSession, dataTask: URLSessionDataTask, didReceive data: Data) {
-    guard let request = requests[dataTask.taskIdentifier], request.remainingBytes >= 0 else { return }
+    guard let request = requests[ObjectIdentifier(dataTask)], request.remainingBytes >= 0 else { return }
     request.sendMessage(["chunk", data])
-    requests[dataTask.taskIdentifier]?.remainingBytes -= data.count
+    requests[ObjectIdentifier(dataTask)]?.remainingBytes -= data.count
     if data.count > request.remainingBytes { dataTask.cancel() }
   }
 
   func urlSession(
     _: URLSession, task: URLSessionTask, willPerformHTTPRedirection _: HTTPURLResponse, newRequest: URLRequest,
     completionHandler: @escaping (URLRequest?) -> Void
-  ) { completionHandler(requests[task.taskIdentifier]?.followsRedirects == true ? newRequest : nil) }
+  ) { completionHandler(requests[ObjectIdentifier(task)]?.followsRedirects == true ? newRequest : nil) }
 
-  func urlSession(_: URLSession, task: URLSessionTask, didCompleteWithError error: Error?) {
-    requests.removeValue(forKey: task.taskIdentifier)?.sendMessage(error.map { ["error", "\($0)"] } ?? ["done"])
+  func urlSession(_ session: URLSession, task: URLSessionTask, didCompleteWithError error: Error?) {
+    if let code = (error as? URLError)?.code, [.cancelled, .timedOut].contains(code) { retireSession(session) }
+    requests.removeValue(forKey: ObjectIdentifier(task))?.sendMessage(error.map { ["error", "\($0)"] } ?? ["done"])
   }
 }

@@ -5,20 +5,23 @@ TLS runs over memory buffers, because asyncio's takes 256 KB a connection.
 
 import asyncio
 import contextlib
+import ipaddress
 import socket
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple, cast
 
 import httptools
 
 from splitrank.device.gateways import Endpoint
+from splitrank.protocol.addresses import AddressOrder
 from splitrank.protocol.messages import CONTENT_TYPE, MAX_RESPONSE_BYTES
 
 _MAX_HEADER_BYTES = 16384
 _TLS_RECORD_BYTES = 16384
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_ADDRESS_ORDERS = {socket.SOCK_STREAM: AddressOrder(), socket.SOCK_DGRAM: AddressOrder()}
 
 
 class HttpResponse(NamedTuple):
@@ -77,11 +80,49 @@ class _ResponseParser:
             self.is_keep_alive = self._parser.should_keep_alive()
 
 
-class Connection(asyncio.Protocol):
+class _HostSocket:
+    """If it closes without an answer, the next socket of its type prefers another address of the host."""
+
+    endpoint: Endpoint
+    _socket_type: socket.SocketKind
+    _unanswered_address: str | None = None
+
+    async def _connect_to_host(self, connect_to_address: Callable[[str], Awaitable[object]]) -> None:
+        host, port = self.endpoint.host, self.endpoint.port
+        if _is_ip_address(host):
+            await connect_to_address(host)
+            return
+        entries = await asyncio.get_running_loop().getaddrinfo(host, port, type=self._socket_type)
+        addresses = (str(address[0]) for *_, address in entries)
+        error = OSError(f"{host} has no address")
+        for address in _ADDRESS_ORDERS[self._socket_type].sort_addresses(addresses, port):
+            self._unanswered_address = address
+            try:
+                await connect_to_address(address)
+                return
+            except OSError as connect_error:
+                error = connect_error
+        raise error
+
+    def _record_missing_answer(self) -> None:
+        if self._unanswered_address is not None:
+            _ADDRESS_ORDERS[self._socket_type].record_failure(self._unanswered_address, self.endpoint.port)
+            self._unanswered_address = None
+
+
+def _is_ip_address(host: str) -> bool:
+    with contextlib.suppress(ValueError):
+        return bool(ipaddress.ip_address(host))
+    return False
+
+
+class Connection(_HostSocket, asyncio.Protocol):
     """Each coroutine takes one round trip and raises OSError on failure.
 
     A simulator subclasses it to record bytes and to inject delay or loss.
     """
+
+    _socket_type = socket.SOCK_STREAM
 
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
@@ -95,9 +136,8 @@ class Connection(asyncio.Protocol):
         self._waiter: asyncio.Future[None] | None = None
 
     async def connect(self) -> None:
-        await asyncio.get_running_loop().create_connection(
-            lambda: self, self.endpoint.host, self.endpoint.port
-        )
+        loop, port = asyncio.get_running_loop(), self.endpoint.port
+        await self._connect_to_host(lambda address: loop.create_connection(lambda: self, address, port))
 
     async def start_tls(self, context: ssl.SSLContext) -> None:
         self.tls = context.wrap_bio(self._incoming, self._outgoing, server_hostname=self.endpoint.host)
@@ -120,6 +160,7 @@ class Connection(asyncio.Protocol):
             while parser.response is None:
                 await self._wait_for_bytes()
                 if received := self._read():
+                    self._unanswered_address = None
                     parser.feed(received)
                     if self.on_progress is not None:
                         self.on_progress()
@@ -130,6 +171,7 @@ class Connection(asyncio.Protocol):
         return parser.response
 
     def close(self) -> None:
+        self._record_missing_answer()
         if self._transport is not None and not self._transport.is_closing():
             if self.tls is not None and self.tls.version() is None:
                 # Otherwise the kernel keeps retransmitting the ClientHello to an overloaded gateway.
@@ -183,8 +225,11 @@ class Connection(asyncio.Protocol):
                 self._waiter = None
 
 
-class DatagramSocket(asyncio.DatagramProtocol):
+class DatagramSocket(_HostSocket, asyncio.DatagramProtocol):
     """A UDP socket that is connected to one gateway. A simulator subclasses it like `Connection`."""
+
+    _socket_type = socket.SOCK_DGRAM
+    _has_sent = False
 
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
@@ -193,13 +238,19 @@ class DatagramSocket(asyncio.DatagramProtocol):
 
     async def connect(self) -> str:
         """Return the local IP address. No packet is sent."""
-        self._transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
-            lambda: self, remote_addr=(self.endpoint.host, self.endpoint.port)
-        )
+
+        async def connect_to_address(address: str) -> None:
+            self._transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+                lambda: self, remote_addr=(address, self.endpoint.port)
+            )
+
+        await self._connect_to_host(connect_to_address)
+        assert self._transport is not None
         return str(self._transport.get_extra_info("sockname")[0])
 
     def send(self, datagram: bytes) -> None:
         if self._transport is not None:
+            self._has_sent = True
             self._transport.sendto(datagram)
 
     async def receive(self) -> bytes:
@@ -209,11 +260,14 @@ class DatagramSocket(asyncio.DatagramProtocol):
         return received
 
     def close(self) -> None:
+        if self._has_sent:
+            self._record_missing_answer()
         if self._transport is not None:
             self._transport.close()
             self._transport = None
 
     def datagram_received(self, data: bytes, addr: object) -> None:
+        self._unanswered_address = None
         self._received.put_nowait(data)
 
     def error_received(self, exc: Exception) -> None:

@@ -4,6 +4,8 @@ import { TAG_SIZE } from "../protocol/datagrams.js";
 import { joinBytes } from "../protocol/framing.js";
 import type { DatagramPlatform } from "./transport.js";
 
+const MAX_FAILURE_COUNT = 64;
+
 /** Return undefined on any other platform. */
 export function createNodePlatform(): DatagramPlatform | undefined {
   const { process } = globalThis as { process?: { getBuiltinModule?(name: string): any } };
@@ -11,6 +13,8 @@ export function createNodePlatform(): DatagramPlatform | undefined {
     process?.getBuiltinModule?.(name),
   );
   if (!dgram) return undefined;
+  let failedAddresses: string[] = []; // Oldest first. They follow a host's other addresses.
+  const getRank = ({ address }: { address: string }) => failedAddresses.indexOf(address);
   return {
     drawBytes: crypto.randomBytes,
     encrypt(key, nonce, plaintext, associatedData) {
@@ -32,9 +36,16 @@ export function createNodePlatform(): DatagramPlatform | undefined {
         .join(),
     openSocket(host, port, onDatagram, onError) {
       const controller = new AbortController();
-      const connecting: Promise<any> = dns.lookup(host).then(({ address, family }: any) => {
+      let unansweredAddress: string | undefined;
+      const connecting: Promise<any> = dns.lookup(host, { all: true }).then((entries: any[]) => {
         controller.signal.throwIfAborted();
-        const socket = dgram.createSocket({ type: `udp${family}`, signal: controller.signal }, onDatagram);
+        const [{ address, family }] = entries.sort((first, second) => getRank(first) - getRank(second));
+        unansweredAddress = address;
+        const socket = dgram.createSocket({ type: `udp${family}`, signal: controller.signal });
+        socket.on(
+          "message",
+          (datagram: Uint8Array) => ((unansweredAddress = undefined), onDatagram(datagram)),
+        );
         return new Promise((resolve) =>
           socket
             .on("error", onError)
@@ -44,7 +55,12 @@ export function createNodePlatform(): DatagramPlatform | undefined {
       });
       return {
         send: (datagram) => void connecting.then((socket) => socket.send(datagram)).catch(onError),
-        close: () => controller.abort(),
+        close() {
+          controller.abort();
+          if (!unansweredAddress) return;
+          const others = failedAddresses.filter((address) => address !== unansweredAddress);
+          failedAddresses = [...others, unansweredAddress].slice(-MAX_FAILURE_COUNT);
+        },
       };
     },
   };

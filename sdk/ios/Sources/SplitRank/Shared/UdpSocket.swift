@@ -1,6 +1,7 @@
 import Foundation
 
 private let receiveBufferSize = 1500
+private let addressOrder = AddressOrder()
 
 /// A connected UDP socket. Its own queue resolves the host name first, so no method blocks.
 final class UdpSocket: @unchecked Sendable {
@@ -9,6 +10,7 @@ final class UdpSocket: @unchecked Sendable {
   private let onError: (String) -> Void
   // Accessed only on `queue`. Closing `stopDescriptor` ends the thread that receives.
   private var connection: (descriptor: Int32, stopDescriptor: Int32)?
+  private var unansweredAddress: Data?
 
   init(host: String, port: Int, onDatagram: @escaping (Data) -> Void, onError: @escaping (String) -> Void) {
     (self.onDatagram, self.onError) = (onDatagram, onError)
@@ -24,17 +26,20 @@ final class UdpSocket: @unchecked Sendable {
 
   func closeSocket() {
     queue.async {
+      if let address = self.unansweredAddress { addressOrder.recordFailure(address) }
       if let connection = self.connection { close(connection.stopDescriptor) }
-      self.connection = nil
+      (self.connection, self.unansweredAddress) = (nil, nil)
     }
   }
 
   private func connectSocket(_ host: String, _ port: Int) {
     var (hints, addresses) = (addrinfo(), UnsafeMutablePointer<addrinfo>?.none)
     hints.ai_protocol = Int32(IPPROTO_UDP)
-    guard getaddrinfo(host, String(port), &hints, &addresses) == 0, let address = addresses?.pointee
+    guard getaddrinfo(host, String(port), &hints, &addresses) == 0, let first = addresses?.pointee
     else { return onError("cannot resolve \(host)") }
     defer { freeaddrinfo(addresses) }
+    let address = addressOrder.selectAddress(Array(sequence(first: first) { $0.ai_next?.pointee })) ?? first
+    unansweredAddress = address.socketAddress
     let descriptor = socket(address.ai_family, address.ai_socktype, 0)
     guard descriptor >= 0 else { return reportError() }
     #if canImport(Darwin)
@@ -57,7 +62,10 @@ final class UdpSocket: @unchecked Sendable {
     var buffer = [UInt8](repeating: 0, count: receiveBufferSize)
     while poll(&requests, 2, -1) < 0 || requests[1].revents == 0 {
       let count = recv(descriptor, &buffer, receiveBufferSize, Int32(MSG_DONTWAIT))
-      if count >= 0 { onDatagram(Data(buffer[..<count])) } else if errno != EAGAIN {
+      if count >= 0 {
+        queue.async { self.unansweredAddress = nil }
+        onDatagram(Data(buffer[..<count]))
+      } else if errno != EAGAIN {
         reportError()
         requests[0].fd = -1  // The owner closes a socket after its first error.
       }

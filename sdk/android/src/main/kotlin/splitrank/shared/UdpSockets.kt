@@ -12,6 +12,7 @@ private const val RECEIVE_BUFFER_BYTES = 1500
 /** Connected UDP sockets by identifier. No method blocks, and none uses Android, so a JVM can test them. */
 internal class UdpSockets(private val sendEvent: (Map<String, Any>) -> Unit) {
   private val connections = ConcurrentHashMap<Int, Connection>()
+  private val addressOrder = AddressOrder()
 
   fun openSocket(socketId: Int, host: String, port: Int) {
     connections[socketId] = Connection(socketId, host, port)
@@ -32,13 +33,17 @@ internal class UdpSockets(private val sendEvent: (Map<String, Any>) -> Unit) {
   private inner class Connection(private val socketId: Int, host: String, port: Int) {
     val sendQueue = LinkedBlockingQueue<DatagramPacket>()
     private val socket = DatagramSocket()
+    @Volatile private var unansweredAddress: InetAddress? = null
     private val sender = startThread {
-      socket.connect(InetAddress.getByName(host), port)
+      val address = addressOrder.resolveHost(host).first()
+      unansweredAddress = address
+      socket.connect(address, port)
       startThread { while (true) receiveDatagram() }
       while (true) socket.send(sendQueue.take())
     }
 
     fun close() {
+      unansweredAddress?.let(addressOrder::recordFailure)
       socket.close()
       sender.interrupt()
     }
@@ -46,6 +51,7 @@ internal class UdpSockets(private val sendEvent: (Map<String, Any>) -> Unit) {
     private fun receiveDatagram() {
       val packet = DatagramPacket(ByteArray(RECEIVE_BUFFER_BYTES), RECEIVE_BUFFER_BYTES)
       socket.receive(packet)
+      unansweredAddress = null
       sendEvent(mapOf("socketId" to socketId, "datagram" to packet.data.copyOf(packet.length)))
     }
 
