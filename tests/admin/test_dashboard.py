@@ -106,17 +106,17 @@ async def test_idle_cluster_shows_its_ranking_weights_and_no_latency(tmp_path):
         assert await page.locator("#latency .line").get_attribute("d") == ""
 
 
+async def submit_counter(client, upload):
+    with contextlib.suppress(RefusalError):
+        return await client.submit_upload(*upload)
+
+
 async def test_rates_are_shown_with_their_intervals(tmp_path):
     async with run_cluster(tmp_path) as (cluster, operator):
         await operator.feed.set_metrics(fraction=0.1, surfaces=["<b>jackets"])
         client = UploadClient(cluster.config, MembershipFollower(cluster.config, store=None))
-
-        async def submit_counter(upload):
-            with contextlib.suppress(RefusalError):
-                return await client.submit_upload(*upload)
-
         uploads = [create_counter(outcome, surface="<b>jackets") for outcome in (1, 1, 2, 3) * 10]
-        await asyncio.gather(*(wait_until(partial(submit_counter, upload)) for upload in uploads))
+        await asyncio.gather(*(wait_until(partial(submit_counter, client, upload)) for upload in uploads))
         await client.close()
         await operator.publish()
         async with open_dashboard(cluster) as page:
@@ -128,6 +128,36 @@ async def test_rates_are_shown_with_their_intervals(tmp_path):
         "49",
         "24",
     ]
+
+
+async def test_rates_follow_the_settings_and_each_version(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator), open_dashboard(cluster) as page:
+        await expect_text(page, "#rates", "Devices send no counters")
+        await operator.feed.set_metrics(fraction=0.1)
+        await operator.feed.set_arm("holdout", "plain", fraction=0.0004, is_reranking_enabled=False)
+        await expect_text(page, "#experiments", "holdout")
+        assert "control99.96%plain0.04%" in await page.text_content("#experiments")
+        assert "No version has counted" in await page.inner_text("#rates")
+
+        client = UploadClient(cluster.config, MembershipFollower(cluster.config, store=None))
+        await wait_until(partial(submit_counter, client, create_counter(1)))
+        await client.close()
+        version = (await operator.publish()).model.version
+        await expect_text(page, "#adoption .figure", f"Version {version}")
+        assert "No version has counted" not in await page.inner_text("#rates")
+        await expect_text(page, "#rates", "home feed")
+        await operator.feed.set_metrics(fraction=0)
+        await expect_text(page, "#rates", "Devices send no counters")
+        await expect_text(page, "#rates", "home feed")
+
+
+async def test_first_screen_has_health_version_uploads_and_quality(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, _), open_dashboard(cluster) as page:
+        await page.set_viewport_size({"width": 1280, "height": 800})
+        await page.screenshot(path=tmp_path / "first-screen.png")
+        for selector in ("#nodes", "#adoption", "#uploads", "#quality"):
+            bounds = await page.locator(selector).bounding_box()
+            assert bounds["y"] + bounds["height"] <= 600, "the rest is for more nodes and for alerts"
 
 
 async def test_credential_without_the_metrics_scope_can_sign_in_again(tmp_path):
@@ -191,6 +221,17 @@ async def test_hung_gateway_worker_is_unresponsive(tmp_path, worker_count):
         worker.resume()
         supervisor.resume()
         await expect_states(page, "ready")
+
+
+async def test_node_with_a_hung_control_process_is_degraded(tmp_path):
+    async with run_cluster(tmp_path, node_count=3) as (cluster, _), open_dashboard(cluster) as page:
+        control = next(each for each in cluster.nodes[1].list_processes() if "control" in each.cmdline())
+        with contextlib.ExitStack() as stack:
+            for process in (control.parent(), control):  # The supervisor would restart it.
+                process.suspend()
+                stack.callback(process.resume)
+            await expect_text(page, "[id='node:node-2'] .state", "degraded")
+            await expect_text(page, "#alerts", "The control process does not answer: node-2")
 
 
 async def test_traffic_and_quality_across_a_change_of_the_reference(tmp_path):

@@ -1,7 +1,9 @@
 """What one node can establish about the cluster within a few seconds, with or without the store."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
@@ -14,6 +16,8 @@ from splitrank.membership.probes import NodeState, probe_gateway
 from splitrank.store.interface import StoreUnavailableError
 
 _STATUS_TIMEOUT_SECONDS = 3.5
+_LISTENER_TIMEOUT_SECONDS = 1.5
+_HUNG_CONTROL_PROBLEM = "The control process does not answer"
 _STORE_WARNING = (
     "{0} gets no answer from the store, so the cluster's figures are unknown. Either most store nodes are "
     "down, which stops uploads, versions and catalog changes, or {0} is cut off or overloaded. "
@@ -28,6 +32,22 @@ class Overview(msgspec.Struct, frozen=True):
     nodes: list[NodeStatus]
     warnings: list[str]
     status: ClusterStatus | None  # Its nodes and warnings are in the fields above.
+
+
+async def _is_listener_hung(url: str | None) -> bool:
+    """The kernel accepts connections for a hung process. A running one answers or closes, also over TLS."""
+    if url is None:
+        return False
+    parts, is_waiting = urlsplit(url), False
+    with contextlib.suppress(OSError):  # TimeoutError is one.
+        async with asyncio.timeout(_LISTENER_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
+            with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+                is_waiting = True
+                writer.write(b"HEAD / HTTP/1.0\r\n\r\n")
+                await reader.read(1)
+        return False
+    return is_waiting
 
 
 class OverviewReader:
@@ -48,8 +68,17 @@ class OverviewReader:
         config = self._operator.config
         if node.state not in (NodeState.DOWN, NodeState.UNREACHABLE):
             return node
-        if not (address and (health := await probe_gateway(config, address))):
+        health, is_hung = None, False
+        if address:
+            listener_url = node.dashboard_url if node.state is NodeState.DOWN else None
+            health, is_hung = await asyncio.gather(
+                probe_gateway(config, address), _is_listener_hung(listener_url)
+            )
+        if not health:
             return replace(node, detail=f"stopped, or cut off from {config.name}")
+        if health.state is NodeState.READY and is_hung:
+            report = replace(node.report, problems=[_HUNG_CONTROL_PROBLEM])
+            return replace(node, state=NodeState.DEGRADED, report=report)
         if health.state is NodeState.READY:
             return replace(node, state=NodeState.ISOLATED, detail="serves slates from memory")
         return replace(node, state=health.state, detail=health.detail)

@@ -87,6 +87,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     quality: QualitySignal | None
     quality_trend: QualityTrend | None
     experiments: list[ExperimentSummary]  # Those that are running.
+    counter_fraction: float = 0.0  # Of the uploads.
     warnings: tuple[str, ...] = ()
 
 
@@ -226,7 +227,7 @@ class StatusReader:
         packed_reports = await read_packed_reports(self._stores.control, manifests)
         stored_alert = await read_stored_alert(self._stores.control)
         summary = await self._catalog.get_summary()
-        experiments = (await read_settings(self._stores.control)).list_running_experiments()
+        settings = await read_settings(self._stores.control)
         (nodes, controls), shards, usage_fractions = await asyncio.gather(  # Each may wait for a timeout.
             self._read_nodes(),
             get_shard_statuses(self._stores, _GROUP_TIMEOUT_SECONDS),
@@ -251,7 +252,8 @@ class StatusReader:
                 await summarize_version(self._stores.control, manifest)
                 for manifest in manifests[-_RECENT_VERSION_COUNT:]
             ],
-            experiments=[experiment.get_summary() for experiment in experiments],
+            experiments=[experiment.get_summary() for experiment in settings.list_running_experiments()],
+            counter_fraction=settings.metrics.fraction if settings.metrics else 0.0,
             quality=assess_quality(manifests, packed_reports, stored_alert) if manifests else None,
             quality_trend=compute_quality_trend(manifests, packed_reports, stored_alert)
             if manifests

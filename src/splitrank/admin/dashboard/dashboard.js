@@ -9,7 +9,7 @@ const MAX_AGE_MS = 12000; // From the start of the request.
 const HISTORY_MS = 180_000;
 const RATES_INTERVAL_MS = 30_000;
 
-const state = { overview: null, requestedAt: 0, failure: "", isSignedOut: false, history: [], rates: null };
+const state = { overview: null, requestedAt: 0, failure: "", isSignedOut: false, history: [], rates: null, isFetchingRates: false };
 
 /** Of an expired overview, only the names and links of the nodes are still true. */
 function getCurrentOverview({ overview, requestedAt, failure }) {
@@ -35,9 +35,14 @@ function fetchPath(path) {
   return fetch(url, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 }
 
-async function pollRates() {
-  state.rates = await fetchPath("v1/metrics/report").then((response) => (response.ok ? response.json() : null)).catch(() => null);
-  if (!state.isSignedOut) setTimeout(pollRates, state.rates ? RATES_INTERVAL_MS : POLL_INTERVAL_MS);
+/** The rates change with each version, and when a day leaves their period. */
+async function updateRates({ latest_version: version }) {
+  const requestedAt = Date.now();
+  const isCurrent = state.rates?.version === version && requestedAt - state.rates.requestedAt < RATES_INTERVAL_MS;
+  if (isCurrent || state.isFetchingRates) return;
+  state.isFetchingRates = true;
+  const report = await fetchPath("v1/metrics/report").then((response) => (response.ok ? response.json() : null)).catch(() => null);
+  Object.assign(state, { rates: report && { ...report, version, requestedAt }, isFetchingRates: false });
   renderPage();
 }
 
@@ -57,6 +62,7 @@ async function pollOverview() {
   Object.assign(state, await fetchOverview());
   if (!state.isSignedOut) setTimeout(pollOverview, Math.min(time - Date.now(), 0) + POLL_INTERVAL_MS);
   const overview = getCurrentOverview(state);
+  if (overview.status) updateRates(overview.status);
   state.history = state.history.filter((sample) => sample.time > time - HISTORY_MS);
   state.history.push({ time, totals: overview.status && getTotals(overview.nodes) });
   renderPage();
@@ -66,4 +72,3 @@ renderPage();
 setInterval(renderPage, 1000);
 document.addEventListener("visibilitychange", renderPage); // A hidden tab's timers are throttled.
 pollOverview();
-pollRates();

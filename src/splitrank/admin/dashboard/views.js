@@ -18,7 +18,7 @@ const MAX_RATE_ROW_COUNT = 500;
 
 const getSeverity = (state) => SEVERITY_BY_STATE[state] ?? "bad";
 const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
-const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
+const formatPercent = (fraction) => (fraction > 0 && fraction < 0.005 ? "<1%" : `${Math.round(100 * fraction)}%`);
 const formatLatency = (milliseconds) => (milliseconds ? `≤ ${milliseconds} ms` : "–");
 const formatMegabits = (byteCount) => formatNumber((8 * byteCount) / 1e6);
 const formatLabel = (label) => label.replaceAll("_", " ");
@@ -154,12 +154,14 @@ function createQuality({ status }) {
 }
 
 function createExperiments({ status: { experiments } }) {
-  const createArms = ({ name, arms }) => [createNote(name), ...arms.map((arm) => createBar(arm.name, arm.fraction, `${formatNumber(100 * arm.fraction)}%`))];
+  const createArms = ({ name, arms }) => [createNote(name), ...arms.map((arm) => createBar(arm.name, arm.fraction, arm.fraction.toLocaleString("en", { style: "percent", maximumSignificantDigits: 6 })))];
   return [createFigure(experiments.length || "none"), ...experiments.flatMap(createArms)];
 }
 
-function createRates({ rates: { rows, settings, start, end } }) {
-  if (!rows.length) return [createFigure("none"), createNote(settings.fraction ? "No version has counted a counter yet" : "Devices send no counters")];
+function createRates({ status, rates: { rows, start, end, version } }) {
+  const notes = status.counter_fraction ? [] : [createNote("Devices send no counters")];
+  if (!rows.length && version !== status.latest_version) return [createFigure("unknown", "unknown"), ...notes];
+  if (!rows.length) return [createFigure("none"), notes[0] ?? createNote("No version has counted a counter yet")];
   const formatShare = (fraction) => `${(100 * fraction).toFixed(2)}%`;
   const formatRate = (rate) => (rate ? `${formatShare(rate.value)} (${formatShare(rate.lower_bound)} to ${formatShare(rate.upper_bound)})` : "unknown");
   const cells = rows.slice(0, MAX_RATE_ROW_COUNT).map((row) => [
@@ -171,6 +173,7 @@ function createRates({ rates: { rows, settings, start, end } }) {
   ]);
   const omission = rows.length > cells.length ? ` The first ${cells.length} of ${rows.length} rows.` : "";
   return [
+    ...notes,
     createNote(`${start} to ${end}, with 95% intervals. Means over the sessions within each device's privacy budget.${omission}`),
     createTable(["Tiles", "Devices", "Counters", "Reach", "Tap rate", "Cart rate"], cells),
   ];
@@ -222,6 +225,19 @@ const SECTIONS = [
     createSparkline(history, "syncRate"),
     ...createShareBars(totals.syncRates),
   ]],
+  ["adoption", "Version adoption", "status", ({ totals, status }) => [
+    createFigure(`Version ${status.latest_version}`),
+    ...status.recent_versions.slice(-1).map((version) => createNote(`Devices rank with the weights of version ${version.validated_version}`)),
+    createNote("Held by devices when they sync"),
+    ...createShareBars(totals?.lagRates ?? {}, formatLag),
+  ]],
+  ["uploads", "Uploads saved per second", "totals", ({ totals, history }) => [
+    createFigure(formatNumber(totals.uploadRate)),
+    createSparkline(history, "uploadRate"),
+    createNote(`${formatNumber(totals.refusedUploadRate)} more are refused`),
+  ]],
+  ["quality", "Model quality", "status", createQuality],
+  ["nodes", "Nodes", "nodes", createNodes],
   ["latency", "Request time, p99", "totals", ({ totals, history }) => [
     createFigure(formatLatency(totals.latency)),
     createSparkline(history, "latency"),
@@ -233,28 +249,15 @@ const SECTIONS = [
     createSparkline(history, "egressRate"),
     createNote(syncRate ? `${formatNumber(egressRate / syncRate / 1024)} KiB for each slate` : ""),
   ]],
-  ["nodes", "Nodes", "nodes", createNodes],
   ["shedding", "Shedding and refusals", "totals", ({ totals: { refusalRates, shedLevel } }) => [
     createFigure(`${formatNumber(sumValues(refusalRates))} / s`),
     createNote(`Shedding ${SHED_LEVELS[shedLevel]}`),
     ...createShareBars(refusalRates),
   ]],
-  ["adoption", "Version adoption", "status", ({ totals, status }) => [
-    createFigure(`Version ${status.latest_version}`),
-    ...status.recent_versions.slice(-1).map((version) => createNote(`Devices rank with the weights of version ${version.validated_version}`)),
-    createNote("Held by devices when they sync"),
-    ...createShareBars(totals?.lagRates ?? {}, formatLag),
-  ]],
   ["library", "Library adoption", "totals", ({ totals: { libraryRates } }) => [
     createFigure(sumValues(libraryRates) ? formatPercent((libraryRates.complete ?? 0) / sumValues(libraryRates)) : "–"),
     createNote("Complete on devices when they sync"),
     ...createShareBars(libraryRates),
-  ]],
-  ["experiments", "Running experiments", "status", createExperiments],
-  ["uploads", "Uploads saved per second", "totals", ({ totals, history }) => [
-    createFigure(formatNumber(totals.uploadRate)),
-    createSparkline(history, "uploadRate"),
-    createNote(`${formatNumber(totals.refusedUploadRate)} more are refused`),
   ]],
   ["buffer", "Upload buffer", "status", createBuffer],
   ["staleness", "Staleness mix", "status", createStaleness],
@@ -263,7 +266,7 @@ const SECTIONS = [
     createNote("Since each node started"),
     ...createShareBars(outcomeCounts),
   ]],
-  ["quality", "Model quality", "status", createQuality],
+  ["experiments", "Running experiments", "status", createExperiments],
   ["rates", "Tap and cart rates", "rates", createRates],
   ["versions", "Latest versions", "status", createVersions],
 ];
