@@ -346,7 +346,7 @@ async def test_tiles_on_screen_follow_the_catalog(shop):
             await shop.operator.import_catalog(shop.items)
 
 
-async def test_new_device_needs_the_network_and_replaces_the_device_in_every_tab(shop):
+async def test_offline_new_device_keeps_the_feed_and_later_replaces_the_device_in_every_tab(shop):
     async with await shop.browser.new_context() as context:
         page, other_page = [await context.new_page() for _ in range(2)]
         for each in (page, other_page):
@@ -358,10 +358,11 @@ async def test_new_device_needs_the_network_and_replaces_the_device_in_every_tab
         await expect(page.locator("#reset-error")).to_contain_text("needs the shop's server")
         await page.reload()
         await expect(page.locator(".tile").first).to_be_visible()
-        await expect(other_page.locator("#consent")).to_be_checked()
-        await page.uncheck("#tunnel")
-        async with other_page.expect_navigation():
-            await page.click("#reset")
+        await expect(other_page.locator("#consent")).not_to_be_checked()
+        old_identity = await page.evaluate("localStorage.identity")
+        async with page.expect_navigation(), other_page.expect_navigation():
+            await page.evaluate("tunnel.click()")
+        assert await page.evaluate("localStorage.identity") != old_identity
         for each in (page, other_page):
             await expect(each.locator("#consent")).not_to_be_checked()
             await expect(each.locator("#session-state")).to_contain_text("needs your consent")

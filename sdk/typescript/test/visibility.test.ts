@@ -35,7 +35,8 @@ test("a stop is a dwell on the middle row, half as long on the row above, and no
 });
 
 test.each([
-  [0, ["dwell a 4000"]],
+  [0, ["dwell b 2000", "dwell a 4000"]],
+  [20, ["dwell a 2000", "dwell b 4000"]],
   [300, ["dwell a 2000", "dwell b 4000"]],
 ])("a stop at offset %i gives %j", (y, expected) => {
   const { events, tracker, scrollTo } = createList();

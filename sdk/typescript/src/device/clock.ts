@@ -7,6 +7,7 @@ export const MAX_SLOWDOWN = 8;
 const MAX_REFERENCE_RUN_COUNT = 3; // The fastest counts, because other work can interrupt a run.
 const MAX_POLLING_MS = 2500;
 const SLICE_MS = 3;
+const HIDING_EVENTS = ["pagehide", "visibilitychange"];
 const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timers of an app's tests.
 
 /** A computation that yields wherever it may be interrupted. */
@@ -80,6 +81,18 @@ export const isPageClosing = () => /pagehide|unload/.test(globalThis.event?.type
 /** A hidden page's timers are slow, and a closing page's never fire. */
 export const isPageInteractive = () => globalThis.document?.visibilityState === "visible" && !isPageClosing();
 
+/** Like `sleep`, but it also ends when the page is hidden or closes, so that the caller can finish its work. */
+export function sleepWhileVisible(delayMs = 0): Promise<void> {
+  return new Promise((resolve) => {
+    const finish = () => {
+      for (const type of HIDING_EVENTS) globalThis.removeEventListener?.(type, finish);
+      resolve();
+    };
+    for (const type of HIDING_EVENTS) globalThis.addEventListener?.(type, finish);
+    setTimeout(finish, delayMs);
+  });
+}
+
 /** Block the thread until a multiple of `periodMs` has passed since `startTime`. */
 function padDuration(startTime: number, periodMs: number): void {
   let time = performance.now();
@@ -120,7 +133,7 @@ export async function runInFixedTime<T>(
   let [startTime, spentMs] = [0, 0];
   const steps = createSteps(() => spentMs + performance.now() - startTime > durationMs / 2);
   for (let step: IteratorResult<void, T> | undefined; ;) {
-    if (isInteractive()) await sleep(TRAINING_GAP_MS); // No slice shares its task with the caller's work.
+    if (isInteractive()) await sleepWhileVisible(TRAINING_GAP_MS); // No slice shares its task with the caller's work.
     if (step?.done && spentMs % durationMs === 0) return step.value;
     const isSliced = isInteractive();
     const workMs = isSliced ? sliceMs / 2 : Infinity;

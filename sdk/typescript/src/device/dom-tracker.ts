@@ -1,12 +1,7 @@
 /** Skips, dwells and taps from the elements of a web page, with a mouse or a touch screen. */
 
 import type { Tile } from "./feed.js";
-import {
-  type EventRecorder,
-  type VisibilityOptions,
-  VisibilityTracker,
-  computeFocusFraction,
-} from "./visibility.js";
+import { type EventRecorder, type VisibilityOptions, VisibilityTracker } from "./visibility.js";
 
 const VISIBLE_FRACTION = 0.5;
 const MAX_CUT_FRACTION = 0.2;
@@ -19,8 +14,9 @@ export class DomTracker extends VisibilityTracker {
   private readonly observer: IntersectionObserver;
   private readonly root?: Element;
   private hasMouse = matchMedia("(hover: hover)").matches;
-  private pointer?: PointerEvent; // The latest, while the pointer is over the page.
+  private pointer?: PointerEvent; // The latest, while a mouse is over the page.
   private pointedElement?: Element;
+  private press?: { tile: Tile; startTime: number }; // Of a finger or a pen.
 
   /** `options.root` is the element that scrolls, if that is not the page. */
   constructor(device: EventRecorder, options: VisibilityOptions & { root?: Element } = {}) {
@@ -34,11 +30,11 @@ export class DomTracker extends VisibilityTracker {
     const settings = { capture: true, passive: true, signal: this.listeners.signal };
     for (const type of ["scroll", "visibilitychange"])
       document.addEventListener(type, () => this.restartFocus(), settings);
-    for (const type of ["pointermove", "pointerdown", "pointerout"] as const)
+    for (const type of ["pointermove", "pointerdown", "pointerup", "pointercancel", "pointerout"] as const)
       document.addEventListener(type, (event) => this.handlePointer(event), settings);
     const handleClick = (event: Event) => {
-      const element = event.composedPath().find((target) => this.tiles.has(target));
-      if (element) this.recordTap(this.tiles.get(element)!);
+      const tile = this.findTargetTile(event);
+      if (tile) this.recordTap(tile);
     };
     document.addEventListener("click", handleClick, settings);
   }
@@ -57,11 +53,16 @@ export class DomTracker extends VisibilityTracker {
     this.visibleFractions.delete(element);
   }
 
+  override endFocus(): void {
+    this.narrowToLongPress();
+    super.endFocus();
+  }
+
   override clear(): void {
     super.clear();
     this.observer.disconnect();
     this.visibleFractions.clear();
-    this.pointedElement = undefined;
+    this.pointedElement = this.press = undefined;
   }
 
   close(): void {
@@ -70,11 +71,39 @@ export class DomTracker extends VisibilityTracker {
     this.listeners.abort();
   }
 
+  private findTargetTile(event: Event): Tile | undefined {
+    const element = event.composedPath().find((target) => this.tiles.has(target));
+    return element && this.tiles.get(element);
+  }
+
   private handlePointer(event: PointerEvent): void {
     const hadMouse = this.hasMouse;
-    this.hasMouse = event.pointerType !== "touch";
-    this.pointer = event.type === "pointerout" && !event.relatedTarget ? undefined : event;
+    this.hasMouse = event.pointerType === "mouse";
+    const hasLeft = event.type === "pointerout" && !event.relatedTarget;
+    this.pointer = this.hasMouse && !hasLeft ? event : undefined;
+    if (this.hasMouse && !hadMouse) this.narrowFocus(this.findTargetTile(event));
     if (this.findPointedElement() !== this.pointedElement || hadMouse !== this.hasMouse) this.restartFocus();
+    if (!this.hasMouse) this.handleTouch(event);
+  }
+
+  /** A touch does not end the rest, because only the click or the scrolling that follows shows whom it belongs to. */
+  private handleTouch(event: PointerEvent): void {
+    if (event.type === "pointerdown") {
+      const tile = this.findTargetTile(event);
+      this.press = tile && { tile, startTime: performance.now() };
+    } else if (event.type !== "pointermove") {
+      if (this.narrowToLongPress()) this.endFocus();
+      this.press = undefined;
+    }
+  }
+
+  /** A long press is a dwell on its tile alone. Return whether there was one. */
+  private narrowToLongPress(): boolean {
+    const { press } = this;
+    if (!press || performance.now() - press.startTime < this.minDwellMs) return false;
+    this.press = undefined;
+    this.narrowFocus(press.tile, press.startTime);
+    return true;
   }
 
   /** It follows from the pointer's position, because tiles also move under a pointer that sends no event. */
@@ -106,21 +135,25 @@ export class DomTracker extends VisibilityTracker {
   /** Without a pointer, the shopper looks at the middle row or at a row above it that is not cut off. */
   private focusRow(): void {
     const { top, height } = this.root?.getBoundingClientRect() ?? { top: 0, height: innerHeight };
-    const focusY = top + height * computeFocusFraction(this.root?.scrollTop ?? scrollY, height);
+    const focusY = top + height / 2;
     const elements = this.listVisibleElements();
-    const distances = elements.map((element) => {
-      const bounds = element.getBoundingClientRect();
-      return Math.abs(bounds.top + bounds.height / 2 - focusY);
-    });
-    const maxDistance = Math.min(...distances) + 1;
-    const row = elements.filter((_, index) => distances[index] <= maxDistance);
+    const findRow = (y: number) => {
+      const distances = elements.map((element) => {
+        const bounds = element.getBoundingClientRect();
+        return Math.abs(bounds.top + bounds.height / 2 - y);
+      });
+      const maxDistance = Math.min(...distances) + 1;
+      return elements.filter((_, index) => distances[index] <= maxDistance);
+    };
+    const row = findRow(focusY);
     const rowsAbove = elements.filter((element) => {
       const bounds = element.getBoundingClientRect();
       return (
         !row.includes(element) && bounds.top < focusY && top - bounds.top < MAX_CUT_FRACTION * bounds.height
       );
     });
-    this.startFocus(this.getTiles(row), false, this.getTiles(rowsAbove));
+    const firstRow = (this.root?.scrollTop ?? scrollY) > 0 ? undefined : this.getTiles(findRow(top));
+    this.startRest(this.getTiles(row), this.getTiles(rowsAbove), firstRow);
   }
 
   private handleIntersections(entries: IntersectionObserverEntry[]): void {

@@ -28,7 +28,14 @@ import {
   readOrSkip,
   uint32,
 } from "../protocol/framing.js";
-import { MAX_SLOWDOWN, measureSlowdown, runInFixedTime, runInSlices, runSteps, sleep } from "./clock.js";
+import {
+  MAX_SLOWDOWN,
+  measureSlowdown,
+  runInFixedTime,
+  runInSlices,
+  runSteps,
+  sleepWhileVisible,
+} from "./clock.js";
 import { EMPTY_HISTORY } from "../model/history.js";
 import { type TrainingLog, extendSession } from "../model/training-log.js";
 import { type Session, compareModels, trainSession } from "../model/training.js";
@@ -112,7 +119,7 @@ export async function createUpload(
   });
   if (!selectedWeights) return undefined;
   const steps = generateCodebook(privacy, queue.deviceId, version, WEIGHT_COUNT);
-  const codebook = isComparison ? [] : await runInSlices(steps, () => isInteractive() && sleep());
+  const codebook = isComparison ? [] : await runInSlices(steps, () => isInteractive() && sleepWhileVisible());
   const slowdown = measureSlowdown(
     () => runSteps(trainSession(weights, { history: EMPTY_HISTORY, events: [] } as unknown as Session)),
     isInteractive() ? MAX_EMPTY_TRAINING_MS : MAX_HIDDEN_EMPTY_TRAINING_MS,

@@ -15,13 +15,6 @@ export interface VisibilityOptions {
   onTileEvent?: (event: TileEvent) => void;
 }
 
-/**
- * Return the height that a shopper without a pointer is assumed to look at, as a fraction of the viewport. It is the
- * middle, except near the start of the feed, whose first rows cannot be scrolled there.
- */
-export const computeFocusFraction = (scrollOffset: number, viewportHeight: number) =>
-  Math.min(Math.max(scrollOffset / viewportHeight || 0, 0), 0.5);
-
 type ScrollEvent = { nativeEvent: { contentOffset: { y: number }; layoutMeasurement: { height: number } } };
 
 /** The rules, for any toolkit. A tile is focused while the feed rests on it or a pointer does. */
@@ -29,7 +22,7 @@ export class VisibilityTracker {
   private visibleTiles: readonly Tile[] = [];
   private focus?: {
     tiles: readonly Tile[];
-    tilesAbove: readonly Tile[];
+    nearbyTiles: readonly Tile[];
     startTime: number;
     isExact: boolean;
   };
@@ -51,33 +44,30 @@ export class VisibilityTracker {
   }
 
   /**
-   * Start timing `tiles`. Unless `isExact`, the shopper may be looking at another visible tile. Of those, `tilesAbove`
+   * Start timing `tiles`. Unless `isExact`, the shopper may be looking at another visible tile. Of those, `nearbyTiles`
    * are the likeliest, and get half of the time.
    */
-  startFocus(tiles: readonly Tile[], isExact = false, tilesAbove: readonly Tile[] = []): void {
+  startFocus(tiles: readonly Tile[], isExact = false, nearbyTiles: readonly Tile[] = []): void {
     this.endFocus();
-    this.focus = { tiles, tilesAbove, startTime: performance.now(), isExact };
+    this.focus = { tiles, nearbyTiles, startTime: performance.now(), isExact };
   }
 
   /** Report the dwell in progress. Call it before `endSession`, and whenever the feed is covered. */
   endFocus(): void {
     if (!this.focus) return;
-    const { tiles, tilesAbove, startTime, isExact } = this.focus;
+    const { tiles, nearbyTiles, startTime, isExact } = this.focus;
     const dwellMs = Math.min(performance.now() - startTime, MAX_DWELL_MS);
     this.focus = undefined;
-    const { minDwellMs = DEFAULT_MIN_DWELL_MS } = this.options;
+    const { minDwellMs } = this;
     if (dwellMs < minDwellMs) return;
     if (dwellMs / 2 >= minDwellMs)
-      for (const tile of tilesAbove) this.reportEvent({ kind: "dwell", tile, dwellMs: dwellMs / 2 });
+      for (const tile of nearbyTiles) this.reportEvent({ kind: "dwell", tile, dwellMs: dwellMs / 2 });
     for (const tile of tiles) this.reportEvent({ kind: "dwell", tile, dwellMs });
     if (!isExact) for (const { itemId } of this.visibleTiles) this.reportedItemIds.add(itemId);
   }
 
   recordTap(tile: Tile): void {
-    // The tap shows which tile the shopper was looking at.
-    const { tiles = [], tilesAbove = [] } = this.focus ?? {};
-    const tappedTiles = [...tilesAbove, ...tiles].filter(({ itemId }) => itemId === tile.itemId);
-    this.focus &&= { ...this.focus, tiles: tappedTiles, tilesAbove: [] };
+    this.narrowFocus(tile);
     this.endFocus();
     this.reportEvent({ kind: "tap", tile });
   }
@@ -87,6 +77,36 @@ export class VisibilityTracker {
     this.visibleTiles = [];
     this.focus = undefined;
     this.reportedItemIds.clear();
+  }
+
+  protected get minDwellMs(): number {
+    return this.options.minDwellMs ?? DEFAULT_MIN_DWELL_MS;
+  }
+
+  /** The shopper turns out to have looked at `tile`, so no other one gets the dwell. `pressTime` is when a finger reached it. */
+  protected narrowFocus(tile?: Tile, pressTime?: number): void {
+    const { tiles = [], nearbyTiles = [] } = this.focus ?? {};
+    const matchingTiles = [...nearbyTiles, ...tiles].filter(({ itemId }) => itemId === tile?.itemId);
+    if (tile && pressTime !== undefined && matchingTiles.length === 0)
+      this.focus = { tiles: [tile], nearbyTiles: [], startTime: pressTime, isExact: true };
+    else this.focus &&= { ...this.focus, tiles: matchingTiles, nearbyTiles: [] };
+  }
+
+  /**
+   * Start timing the rest of a shopper without a pointer, who probably looks at `middleRow`, or else at `upperRows`.
+   * Before any scrolling, `firstRow` is the likeliest.
+   */
+  protected startRest(
+    middleRow: readonly Tile[],
+    upperRows: readonly Tile[],
+    firstRow?: readonly Tile[],
+  ): void {
+    const tiles = firstRow ?? middleRow;
+    this.startFocus(
+      tiles,
+      false,
+      [...upperRows, ...middleRow].filter((tile) => !tiles.includes(tile)),
+    );
   }
 
   private reportEvent(event: TileEvent): void {
@@ -101,7 +121,7 @@ export class VisibilityTracker {
 /** For a React Native list of tiles: `<FlatList data={tiles} {...tracker.listProps} />`. */
 export class ListTracker extends VisibilityTracker {
   private viewableTiles: Tile[] = [];
-  private focusFraction = 0;
+  private hasScrolled = false;
   private firstIndex = 0; // Of the viewable tiles. A horizontal list has no vertical offset.
   private isPaused = false;
   private readonly columnCount: number;
@@ -110,8 +130,7 @@ export class ListTracker extends VisibilityTracker {
     viewabilityConfig: { itemVisiblePercentThreshold: 50 },
     scrollEventThrottle: 100,
     onScroll: (event?: ScrollEvent): void => {
-      const { contentOffset, layoutMeasurement } = event?.nativeEvent ?? {};
-      this.focusFraction = computeFocusFraction(contentOffset?.y ?? Infinity, layoutMeasurement?.height ?? 1);
+      this.hasScrolled = (event?.nativeEvent?.contentOffset?.y ?? Infinity) > 0;
       this.restartFocus();
     },
     onViewableItemsChanged: ({
@@ -146,15 +165,11 @@ export class ListTracker extends VisibilityTracker {
   private restartFocus(): void {
     if (this.isPaused) return this.endFocus();
     const { viewableTiles, columnCount } = this;
-    const fraction = Math.max(
-      this.focusFraction,
-      computeFocusFraction(this.firstIndex, viewableTiles.length),
-    );
-    const focusRow = Math.max(fraction * Math.ceil(viewableTiles.length / columnCount) - 0.5, 0);
-    this.startFocus(
+    const focusRow = Math.max(Math.ceil(viewableTiles.length / columnCount) - 1, 0) / 2;
+    this.startRest(
       viewableTiles.filter((_, index) => Math.abs(Math.floor(index / columnCount) - focusRow) <= 0.5),
-      false,
-      viewableTiles.slice(0, columnCount * Math.ceil(focusRow - 0.5)),
+      viewableTiles.slice(0, columnCount * Math.floor(focusRow)),
+      this.hasScrolled || this.firstIndex > 0 ? undefined : viewableTiles.slice(0, columnCount),
     );
   }
 }

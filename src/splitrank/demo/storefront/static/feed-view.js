@@ -5,6 +5,7 @@ import { DomTracker, TileList } from "./splitrank.js";
 import { SurfacesView } from "./surfaces-view.js";
 
 const TILES_PER_ROW = 2;
+const NO_TILES = { getNextTiles: () => [] }; // For a hidden page, whose list refills itself after a logout.
 
 const getName = (tile) => tile.title || tile.itemId;
 const formatPrice = (price, currency) =>
@@ -27,13 +28,22 @@ export class FeedView {
   #grid = document.getElementById("tiles");
   #end = document.getElementById("feed-end");
   #template = document.getElementById("tile-template").content.firstElementChild;
-  #elements = new Map(); // By the key of their tile.
+  #homePage;
+  #departmentPage;
+  #page; // The one of those two that is shown.
   #drawnTiles = new WeakSet();
 
   /** `onEvent` receives a description of each event, and `onOrder` the duration of each re-rank. */
   constructor(device, photos, { defaultCurrency, onEvent, onOrder }) {
     Object.assign(this, { device, photos, defaultCurrency, onOrder });
-    this.list = new TileList(device, () => setTimeout(() => this.update())); // One task for each row.
+    const createPage = () => ({
+      list: new TileList(device, () => setTimeout(() => this.update())), // One task for each row.
+      elements: new Map(), // By the key of their tile.
+      scrollTop: 0,
+    });
+    this.#page = this.#homePage = createPage();
+    this.#departmentPage = createPage();
+    this.#departmentPage.list.source = NO_TILES;
     this.surfaces = new SurfacesView(device, this);
     this.tracker = new DomTracker(device, {
       root: this.#feed,
@@ -53,11 +63,34 @@ export class FeedView {
     });
   }
 
-  /** `source` is the device for the home feed, or a surface. */
-  restart(source = this.list.source) {
-    this.list.source = source;
+  get list() {
+    return this.#page.list;
+  }
+
+  get #elements() {
+    return this.#page.elements;
+  }
+
+  /** Discard the tiles of both pages, for a new session or shopper. */
+  restart() {
     this.tracker.clear();
-    this.list.clear();
+    for (const page of [this.#homePage, this.#departmentPage]) page.list.clear();
+    this.#homePage.scrollTop = 0;
+  }
+
+  /** Show a new list of the tiles of `surface`. Without one, return to the home feed as it was left. */
+  showSurface(surface) {
+    this.tracker.endFocus();
+    for (const element of this.#elements.values()) this.tracker.unobserve(element);
+    this.#page.scrollTop = this.#feed.scrollTop;
+    this.#departmentPage.list.clear();
+    this.#departmentPage.elements.clear();
+    this.#departmentPage.list.source = surface ?? NO_TILES;
+    this.#page = surface ? this.#departmentPage : this.#homePage;
+    this.#grid.replaceChildren(...this.#elements.values());
+    this.#drawTiles(this.list.tiles);
+    for (const tile of this.list.tiles) this.tracker.observe(this.#elements.get(tile.key), tile);
+    this.#feed.scrollTop = surface ? 0 : this.#page.scrollTop;
   }
 
   /** Draw the list. A row is added only as it comes into view, so that it reflects every earlier event. */

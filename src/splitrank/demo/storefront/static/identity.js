@@ -1,12 +1,17 @@
 // The visitor's token and gateways. All tabs share them, and reload when they are replaced.
 
 const STORAGE_KEY = "identity";
+// From "New device" until the server has issued its token: "erasing", and then "erased".
+const RESET_KEY = "reset";
 const TIMEOUT_MS = 10_000;
 const MIN_RETRY_DELAY_MS = 500;
 const MAX_RETRY_DELAY_MS = 8000;
 
 const readIdentity = () => JSON.parse(localStorage.getItem(STORAGE_KEY));
 const writeIdentity = (identity) => localStorage.setItem(STORAGE_KEY, JSON.stringify(identity));
+
+/** While it is true, the stored token is the previous shopper's, so no request may carry it. */
+export const isResetPending = () => localStorage.getItem(RESET_KEY) !== null;
 
 async function requestIdentity(isOnline) {
   if (!isOnline) throw new Error("the device is offline");
@@ -60,13 +65,68 @@ export async function loadIdentity(isOnline, showFailure) {
   return watchIdentity(readIdentity());
 }
 
-/** Become a new device. It erases nothing until the server has issued the new token. */
-export async function replaceIdentity(isOnline) {
+/** Become a new device. The library stays until the server has issued the new token, so that the feed works offline. */
+async function replaceIdentity(isOnline) {
+  const previousToken = readIdentity()?.token;
   const identity = await requestIdentity(isOnline);
+  if (readIdentity()?.token !== previousToken) return; // Another tab was faster.
   for (const name of await caches.keys()) if (name.startsWith("splitrank")) await caches.delete(name);
   for (const { name } of await indexedDB.databases())
     if (name.startsWith("splitrank")) indexedDB.deleteDatabase(name);
-  localStorage.removeItem("consent");
+  for (const key of Object.keys(localStorage)) if (key !== "tunnel") localStorage.removeItem(key);
   writeIdentity(identity);
   location.reload();
+}
+
+/** Erase the shopper's data now, and become a new device as soon as the server answers. Every tab takes part. */
+export class DeviceReset {
+  #eraseShopper;
+  #erasing;
+  #isReplacing = false;
+
+  constructor(isOnline, showFailure) {
+    Object.assign(this, { isOnline, showFailure });
+    addEventListener("storage", ({ key, newValue }) => {
+      if (key === RESET_KEY && newValue === "erasing") this.#eraseData();
+    });
+    if (isResetPending()) void this.#replaceIdentity();
+  }
+
+  /** Call it once the device is open. `eraseShopper` resolves when the device's storage holds no behaviour. */
+  attachDevice(eraseShopper) {
+    this.#eraseShopper = eraseShopper;
+    addEventListener("pageshow", ({ persisted }) => persisted && isResetPending() && this.#eraseData());
+    if (localStorage.getItem(RESET_KEY) === "erasing") this.#eraseData();
+  }
+
+  start() {
+    try {
+      localStorage.setItem(RESET_KEY, "erasing");
+    } finally {
+      this.#eraseData();
+    }
+  }
+
+  #eraseData() {
+    this.#erasing = this.#eraseShopper?.().then(
+      () => isResetPending() && localStorage.setItem(RESET_KEY, "erased"),
+      console.warn,
+    );
+    void this.#replaceIdentity();
+  }
+
+  async #replaceIdentity() {
+    if (this.#isReplacing) return;
+    this.#isReplacing = true;
+    do {
+      try {
+        await this.#erasing;
+        return await replaceIdentity(this.isOnline());
+      } catch {
+        this.showFailure();
+        await waitForRetry(MAX_RETRY_DELAY_MS);
+      }
+    } while (isResetPending());
+    this.#isReplacing = false;
+  }
 }

@@ -1,7 +1,7 @@
 // Connects the SDK to the feed and to the panel beside it. Catalog text is only ever assigned as text.
 
 import { FeedView } from "./feed-view.js";
-import { loadIdentity, replaceIdentity } from "./identity.js";
+import { DeviceReset, isResetPending, loadIdentity } from "./identity.js";
 import { BrowserPhotoStore, Device, IndexedDbStorage, PhotoCache, decodeRequest } from "./splitrank.js";
 import { followConsent, hasContinuousConsent, isSwitchOn } from "./switches.js";
 
@@ -9,7 +9,6 @@ const MAX_LOG_LENGTH = 50;
 const STATUS_INTERVAL_MS = 1000;
 const OUTCOME_POLL_MS = 4000;
 const DEFAULT_CURRENCY = "USD"; // For a catalog that names none; `splitrank demo --currency` sets another.
-const RESULT_KEY = "uploadResult";
 const BLOCKER_TEXTS = {
   noConsent: "training needs your consent",
   noModel: "this device has no usable model yet",
@@ -26,6 +25,12 @@ const formatHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padSt
 // `navigator.onLine` must not block requests: it is false on a machine that has only loopback, where the demo runs.
 const isOnline = () => !isSwitchOn("tunnel");
 
+const deviceReset = new DeviceReset(isOnline, () =>
+  setText(
+    "reset-error",
+    "The history is erased. A new device needs the shop's server, and follows once that answers.",
+  ),
+);
 const relayedOrigins = new Set();
 let sentByteCount = 0;
 let isDisconnected = false; // The browser has reported `offline`, and no sync has succeeded since.
@@ -43,7 +48,7 @@ function formatField([name, value]) {
 
 /** The SDK's only way to the network: it fails in the tunnel, and otherwise shows the request. */
 async function fetchVisibly(url, options) {
-  if (!isOnline()) throw new TypeError("the device is offline");
+  if (!isOnline() || isResetPending()) throw new TypeError("the device is offline");
   if (!options.body) return fetch(url, options);
   const entry = getElement("request-template").content.firstElementChild.cloneNode(true);
   const summary = `${new Date().toLocaleTimeString()} · POST ${new URL(url).pathname} · ${options.body.length} bytes`;
@@ -107,24 +112,18 @@ async function openStorefront() {
     setText("library-fraction", `${Math.round(100 * device.libraryFraction)}%`);
     setText("personal-item-count", device.getPersonalSlateStatus().itemCount);
   };
-  // Only the tab whose request got a result receives its event. `uploadId` makes each stored value differ.
-  const shareResult = (uploadId, text) => {
-    lastResult = text;
-    localStorage.setItem(RESULT_KEY, JSON.stringify({ uploadId: formatHex(uploadId), text }));
-  };
-  addEventListener("storage", ({ key, newValue }) => {
-    if (key === RESULT_KEY && newValue) lastResult = JSON.parse(newValue).text;
-  });
+  // Only the tab whose request got a result receives its event.
+  const resultChannel = new BroadcastChannel("upload-results");
+  const shareResult = (text) => resultChannel.postMessage((lastResult = text));
+  resultChannel.onmessage = ({ data }) => (lastResult = data);
   const eventHandlers = {
     install() {
       isDisconnected = false;
       syncText = `Synced at ${new Date().toLocaleTimeString([], { timeStyle: "short" })}`;
-      setText("reset-error", "");
       view?.update();
     },
-    refused: ({ uploadId, code }) => shareResult(uploadId, `The server refused the upload: ${code}.`),
-    outcome: ({ uploadId, status, version }) =>
-      shareResult(uploadId, `The upload was ${status} in version ${version}.`),
+    refused: ({ code }) => shareResult(`The server refused the upload: ${code}.`),
+    outcome: ({ status, version }) => shareResult(`The upload was ${status} in version ${version}.`),
     error: ({ error }) => console.warn(error),
   };
   const identity = await loadIdentity(isOnline, (text) => setText("feed-end", text));
@@ -140,6 +139,13 @@ async function openStorefront() {
     },
   });
   followConsent(device); // Before the next `await`: the switch may have changed while the device opened.
+  deviceReset.attachDevice(() => {
+    lastResult = "";
+    view?.restart();
+    view?.surfaces.clear();
+    for (const id of ["events", "requests"]) getElement(id).replaceChildren();
+    return device.reset();
+  });
   const photoStore = new BrowserPhotoStore();
   const photos = await PhotoCache.open(device, photoStore, fetchPhoto);
   view = new FeedView(device, photos, {
@@ -155,10 +161,7 @@ async function openStorefront() {
   const applyNetworkState = (event) => {
     const { type, saveData } = navigator.connection ?? {};
     device.setMetered(type === "cellular" || saveData === true);
-    if (isOnline() && (!wasOnline || event?.type === "online")) {
-      device.notifyOnline();
-      setText("reset-error", "");
-    }
+    if (isOnline() && (!wasOnline || event?.type === "online")) device.notifyOnline();
     wasOnline = isOnline();
     showStatus();
   };
@@ -192,11 +195,10 @@ async function openStorefront() {
   setInterval(() => setText("image-count", byteCounts.size), STATUS_INTERVAL_MS);
 }
 
-getElement("reset").onclick = () =>
-  replaceIdentity(isOnline()).catch(() =>
-    setText("reset-error", "A new device needs the shop's server, so this one stays."),
-  );
-addEventListener("change", () => setText("reset-error", ""));
+getElement("reset").onclick = () => {
+  if (getElement("consent").checked) getElement("consent").click();
+  deviceReset.start();
+};
 for (const type of ["online", "offline"]) addEventListener(type, () => (isDisconnected = type === "offline"));
 getElement("feed").addEventListener("keydown", ({ key }) => key === "Escape" && getElement("tunnel").focus());
 showNetworkState("Connecting", false);

@@ -3,28 +3,39 @@
 const LIST_LENGTH = 3;
 const MAX_RANKED_COUNT = 500;
 
+const compareNames = new Intl.Collator(undefined, { sensitivity: "accent" }).compare;
+
 const showItems = (id, items, emptyText) =>
   (document.getElementById(id).textContent =
     items.map((each) => each.title || each.itemId).join(" · ") || emptyText);
 
 export class SurfacesView {
   #select = document.getElementById("surface");
-  #categories = new Set();
   #cart = [];
 
   constructor(device, feedView) {
     Object.assign(this, { device, feedView });
     this.#select.onchange = () => {
       const { value } = this.#select;
-      feedView.restart(value ? device.openSurface("category", { category: value }) : device);
+      feedView.showSurface(value ? device.openSurface("category", { category: value }) : undefined);
     };
   }
 
   /** A real shop has its own menu. This one offers the departments that the feed has shown. */
   addCategory({ category }) {
     const department = category.split(" > ")[0];
-    if (department && !this.#categories.has(department)) this.#select.add(new Option(department));
-    this.#categories.add(department);
+    const next = [...this.#select.options].slice(1).find(({ text }) => compareNames(text, department) >= 0);
+    if (department && !(next && compareNames(next.text, department) === 0))
+      this.#select.add(new Option(department), next);
+  }
+
+  /** Remove everything that follows from the shopper's behaviour. */
+  clear() {
+    this.#cart = [];
+    this.#select.options.length = 1;
+    this.feedView.showSurface();
+    document.getElementById("lists").hidden = true;
+    for (const element of document.querySelectorAll("#lists dd")) element.textContent = "";
   }
 
   /** The tapped tiles stand for a cart, and the feed's tiles for a list of the app's own, such as search results. */
