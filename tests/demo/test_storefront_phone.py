@@ -68,6 +68,12 @@ async def advance_frozen_clock(page, duration_ms):
     await page.evaluate("(durationMs) => window.frozenTime = performance.now() + durationMs", duration_ms)
 
 
+async def rest_on_feed(page):
+    """A slow page load may already have been a rest, whose outlines are removed."""
+    await advance_frozen_clock(page, 4000)
+    await page.evaluate("for (const tile of tiles.children) tile.classList.remove('liked')")
+
+
 async def list_liked_indexes(page):
     return await page.evaluate("[...tiles.children].flatMap((tile, i) => (tile.matches('.liked') ? i : []))")
 
@@ -82,7 +88,7 @@ async def scroll_through_catalog(page):
 
 @pytest.mark.parametrize(("index", "press_ms"), [(0, 0), (1, 0), (3, 0), (4, 0), (1, 2000), (4, 2000)])
 async def test_tap_or_long_press_after_a_rest_is_interest_in_one_tile(page, index, press_ms):
-    await advance_frozen_clock(page, 4000)
+    await rest_on_feed(page)
     tile = page.locator(".tile").nth(index)
     bounds = await tile.bounding_box()
     point = {"x": bounds["x"] + 50, "y": bounds["y"] + 20}
@@ -101,7 +107,7 @@ async def test_tap_or_long_press_after_a_rest_is_interest_in_one_tile(page, inde
 @pytest.mark.parametrize("offset", [0, 20])
 async def test_rest_near_the_top_counts_for_the_second_row(page, offset):
     await scroll_feed(page, offset)
-    await advance_frozen_clock(page, 4000)
+    await rest_on_feed(page)
     await scroll_feed(page, offset + 5)
     assert await list_liked_indexes(page) == [0, 1, 2, 3]
 
@@ -117,11 +123,14 @@ async def test_upload_survives_a_reload_during_training(page, timer_count):
     await expect(page.locator("#library-fraction")).to_have_text("100%")
     await page.check("#tunnel")
     await grant_consent_for_long_session(page)
-    # After `timer_count` timers, no other one fires, so the reload always interrupts the training.
+    # After `timer_count` pauses, the next one never ends, so the reload always interrupts the training.
     await page.evaluate(
         """(timerCount) => {
           const setTimer = setTimeout;
-          window.setTimeout = (...values) => (timerCount-- > 0 ? setTimer(...values) : (window.isPaused = 1));
+          window.setTimeout = (callback, delayMs) =>
+            [0, 5].includes(delayMs) && timerCount-- <= 0
+              ? (window.isPaused = 1)
+              : setTimer(callback, delayMs);
           document.getElementById("finish-session").click();
         }""",
         timer_count,

@@ -10,7 +10,7 @@ from splitrank.device.connection import Connection, DatagramSocket, format_reque
 from splitrank.device.gateways import parse_endpoint
 
 DEAD_TIMEOUT_SECONDS = 0.2
-ATTEMPT_COUNT = 30  # On a slow machine, attempts at the working address time out too.
+ATTEMPT_COUNT = 300  # On a slow machine, attempts at the working address time out too.
 
 
 async def has_answer(send_request):
