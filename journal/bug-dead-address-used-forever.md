@@ -2,7 +2,7 @@
 
 - **Found by** an independent test of the Python SDK, and a review of the Android host.
 - **Symptom.** With a first address that drops packets, no slate ever arrived. After a relay dropped an HTTP/2 connection silently, every request of Android timed out. The new test showed the same for Swift on Linux.
-- **Cause.** Every attempt began with the resolver's first address, and timeouts belong to the caller, which only cancels. Cancelling an HTTP/2 stream keeps its connection.
+- **Cause.** Every attempt began with the resolver's first address (asyncio's UDP took the last), and timeouts belong to the caller, which only cancels. Cancelling an HTTP/2 stream keeps its connection.
 - **Fix.** An address whose socket closes without an answer follows the host's other ones: for TCP in Python, Android and the store's gRPC channel, and for UDP in Python, Node.js, Kotlin and Swift, which React Native shares. Android uses HTTP/1.1, and closes its idle connections after a failure. Swift replaces its `URLSession` after a cancellation or timeout.
 - **Tests.** `tests/device/test_addresses.py`, `tests/native/test_addresses.py`, `test_channel_reaches_the_last_address_of_its_host` and `sdk/typescript/test/node-addresses.test.ts`.
 

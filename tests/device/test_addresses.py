@@ -1,4 +1,4 @@
-"""A host whose first addresses answer nothing."""
+"""A host whose other addresses answer nothing."""
 
 import asyncio
 import contextlib
@@ -42,7 +42,7 @@ async def test_connections_reach_the_last_address(monkeypatch, is_accepting):
             assert await asyncio.wait_for(send_request(), 60) == b"ok", "the working address stays first"
 
 
-async def test_datagrams_reach_the_last_address(monkeypatch):
+async def test_datagrams_reach_the_middle_address(monkeypatch):
     class Server(asyncio.DatagramProtocol):
         def datagram_received(self, data, address):
             server.sendto(b"ok", address)
@@ -53,7 +53,7 @@ async def test_datagrams_reach_the_last_address(monkeypatch):
             socket.send(b"request")
             return await socket.receive()
 
-    patch_resolver(monkeypatch, [*DEAD_ADDRESSES, "127.0.0.1"])
+    patch_resolver(monkeypatch, [DEAD_ADDRESSES[0], "127.0.0.1", DEAD_ADDRESSES[1]])
     server, _ = await asyncio.get_running_loop().create_datagram_endpoint(Server, ("127.0.0.1", 0))
     port = server.get_extra_info("sockname")[1]
     with contextlib.closing(server), drop_packets(port):
