@@ -362,7 +362,11 @@ def create_inputs():
             for base_version, row, dimension in [(1, 0, WEIGHT_COUNT), (70_000, 127, 2000)]
         ],
         "randomizers": [{"epsilon": epsilon} for epsilon in (0.1, 1.0, 2.5, 4.0, 8.0, 16.0)],
-        "schedules": [*map(create_schedule, range(24)), *map(create_retry_url_schedule, range(10))],
+        "schedules": [
+            *map(create_schedule, range(24)),
+            *map(create_retry_url_schedule, range(10)),
+            *(create_schedule(seed, has_isolated_gateways=True) for seed in range(12)),
+        ],
         "datagrams": create_exchanges(),
         "budgets": [
             {"device_and_server_times": times}

@@ -43,7 +43,7 @@ class ScheduleRun:
         while attempt := scheduler.poll(**self.inputs):
             self.attempts += [attempt] * (attempt not in self.attempts)
             description = attempt.request_type.name.lower(), attempt.route.value, attempt.kind.value
-            destination = attempt.gateway_index, attempt.uses_retry_url
+            destination = attempt.gateway_index, attempt.uses_retry_url, attempt.failover.value
             transmissions.append([self.attempts.index(attempt), *description, *destination])
         states, due_time = " ".join(map(scheduler.get_state, RequestType)), scheduler.get_due_time()
         return [transmissions, states, round(due_time, 5) if due_time < math.inf else None]
@@ -107,7 +107,7 @@ def draw_response_calls(random, number, attempt):
     return [["record_progress", number, fraction < 0.5, is_restart], *calls]
 
 
-def create_schedule(seed):
+def create_schedule(seed, *, has_isolated_gateways=False):
     """Walk at random through a network that is healthy, blocks UDP, is silent or refuses connections."""
     random, steps = Random(seed), []
     case = {"fraction": round(random.uniform(0.01, 0.99), 3), "quiet_seconds": random.choice([0.25, 1])}
@@ -125,6 +125,8 @@ def create_schedule(seed):
             calls = [draw_app_call(random)]
         elif not answerable or condition == "silent" or due_time < time:
             time, calls = due_time, [["poll", random.random() < 0.9, random.random() < 0.9]]
+        elif has_isolated_gateways and random.random() < 0.85:
+            calls = [["record_isolation", random.choice(answerable)[0], seed % 6 + 1]]
         elif condition == "refusing":
             calls = [["record_failure", random.choice(answerable)[0], None]]
         else:

@@ -31,7 +31,7 @@ def test_bundle_is_current_and_within_its_gzipped_size_limit():
     inputs = [SDK_DIRECTORY / "package-lock.json", *sorted((SDK_DIRECTORY / "src").rglob("*.ts"), key=str)]
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in inputs)).hexdigest()
     assert digest in BUNDLE_PATH.read_text().partition("\n")[0], "run `npm run build` in sdk/typescript"
-    assert len(gzip.compress(BUNDLE_PATH.read_bytes())) < 88_300
+    assert len(gzip.compress(BUNDLE_PATH.read_bytes())) < 88_500
 
 
 @pytest.mark.skipif(shutil.which("node") is None, reason="node is not on PATH")

@@ -42,17 +42,21 @@ const (
 )
 
 const (
-	syncJitterFraction      = 0.25
-	maxBackgroundRoundCount = 6
-	maxUploadRoundCount     = 10
-	maxRetransmissionCount  = 3
-	overdueRoundCount       = 5
-	mainURLRoundInterval    = 16
-	firstCheckDelaySeconds  = 3600
-	checkIntervalSeconds    = 86400
-	freeProbeCount          = 2
-	udpWorkingSeconds       = 2 * 86400
-	retryAtOnce             = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
+	syncJitterFraction        = 0.25
+	maxBackgroundRoundCount   = 6
+	maxUploadRoundCount       = 10
+	maxRetransmissionCount    = 3
+	overdueRoundCount         = 5
+	mainURLRoundInterval      = 16
+	firstCheckDelaySeconds    = 3600
+	checkIntervalSeconds      = 86400
+	freeProbeCount            = 2
+	minFailoverAttemptCount   = 3
+	extraFailoverAttemptCount = 12
+	failoverInProgress        = 0x100
+	failoverComplete          = 0x200
+	udpWorkingSeconds         = 2 * 86400
+	retryAtOnce               = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
 )
 
 var (
@@ -67,6 +71,7 @@ type attempt struct {
 	kind                                  requestKind
 	gatewayIndex, failureCount, index     int
 	retransmissionCount, timeoutCount     int
+	failover                              uint64
 	dueTime, startTime                    float64
 	hasProgress, isTimely, mustRetransmit bool
 	usesRetryURL, isLate, hasPart         bool
@@ -79,9 +84,24 @@ type schedule struct {
 	state                             scheduleState
 	isRequested, isPaused, needsHTTPS bool
 	failureCount, gatewayIndex        int
+	failoverEndIndex                  int
 	dueTime, lateTime, deadline       float64
 	openAttempts                      []*attempt // The receiving one is last.
 	lastAttempt                       *attempt
+}
+
+func (s *schedule) getFailover() uint64 {
+	switch {
+	case s.failoverEndIndex == 0:
+		return 0
+	case s.gatewayIndex < s.failoverEndIndex:
+		return failoverInProgress
+	}
+	return failoverComplete
+}
+
+func (s *schedule) skipsBackoff() bool {
+	return s.failoverEndIndex > 0 && s.gatewayIndex < s.failoverEndIndex+extraFailoverAttemptCount
 }
 
 func (s *schedule) endRound() { s.state, s.openAttempts, s.lastAttempt = waiting, nil, nil }
@@ -139,6 +159,7 @@ func (s *scheduler) startSession() {
 	s.isInSession, s.hasSessionSync, s.freeProbeCount = true, false, freeProbeCount
 	if syncs := &s.schedules[syncRequest]; syncs.state == waiting && syncs.dueTime <= s.now {
 		syncs.dueTime, syncs.failureCount, syncs.gatewayIndex, s.isRetryURLInDoubt = s.now, 0, 0, false
+		syncs.failoverEndIndex = 0
 	}
 }
 
@@ -170,7 +191,9 @@ func (s *scheduler) poll(hasTicket, hasSlate bool) *attempt {
 		for dueTime := s.getEventTime(each); dueTime <= s.now; dueTime = s.getEventTime(each) {
 			if each.state == waiting {
 				each.dueTime = s.drawBackoffEnd(each, hasSlate)
-				each.deadline = each.dueTime
+				if each.deadline = each.dueTime; each.skipsBackoff() {
+					each.dueTime = s.now
+				}
 				return s.startRound(each, dueTime, hasTicket, hasSlate)
 			}
 			if each.deadline <= s.now {
@@ -239,7 +262,7 @@ func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, param
 	startTime := max(s.now, s.quietUntil)
 	for index := range s.schedules {
 		each := &s.schedules[index]
-		if each.gatewayIndex = 0; !each.isRequested {
+		if each.gatewayIndex, each.failoverEndIndex = 0, 0; !each.isRequested {
 			each.dueTime = max(each.dueTime, startTime+s.quietSeconds)
 		}
 	}
@@ -268,6 +291,14 @@ func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
 	if len(each.openAttempts) == 0 && each.lateTime == infinity {
 		s.failRound(each)
 	}
+}
+
+func (s *scheduler) recordIsolation(a *attempt, gatewayCount int) {
+	if syncs := &s.schedules[syncRequest]; a.requestType == syncRequest && syncs.failoverEndIndex == 0 {
+		syncs.failoverEndIndex = a.gatewayIndex + max(gatewayCount, minFailoverAttemptCount)
+		syncs.needsHTTPS, syncs.dueTime = syncs.needsHTTPS || a.route == probeRoute, s.now
+	}
+	s.recordFailure(a, retryAtOnce)
 }
 
 func (s *scheduler) requireHTTPS(a *attempt) {
@@ -339,7 +370,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSlate bool) *attempt {
 	a := &attempt{
 		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate), gatewayIndex: each.gatewayIndex,
-		failureCount: each.failureCount, dueTime: dueTime, startTime: s.now,
+		failureCount: each.failureCount, failover: each.getFailover(), dueTime: dueTime, startTime: s.now,
 		usesRetryURL: r != datagramRoute && s.isBacklog(each, hasSlate) && s.selectRetryURL(each.gatewayIndex),
 	}
 	each.lateTime = s.now + s.getLateSeconds(r)
@@ -373,7 +404,9 @@ func (s *scheduler) extendDeadline(each *schedule, a *attempt) {
 func (s *scheduler) failRound(each *schedule) {
 	each.endRound()
 	each.dueTime = max(each.dueTime, s.now)
-	each.failureCount++
+	if each.failureCount == 0 || !each.skipsBackoff() {
+		each.failureCount++
+	}
 	each.gatewayIndex++
 	maxRoundCount := maxBackgroundRoundCount
 	if each.requestType == uploadRequest {

@@ -26,7 +26,7 @@ func (r *scheduleRun) shortenBackoff() {
 	for index := range r.schedules {
 		if each := &r.schedules[index]; each.failureCount > 0 && each.state != receiving {
 			each.endRound()
-			each.failureCount, each.dueTime = 0, min(each.dueTime, r.now+r.drawFraction())
+			each.failureCount, each.failoverEndIndex, each.dueTime = 0, 0, min(each.dueTime, r.now+r.drawFraction())
 		}
 	}
 }
@@ -94,6 +94,8 @@ func (r *scheduleRun) makeCall(call string, arguments []any) {
 	case "record_token_refusal":
 		r.isTokenRefused, r.schedules[getAttempt().requestType].openAttempts = true, []*attempt{getAttempt()}
 		r.recordFailure(getAttempt(), max(getNumber(1), 60))
+	case "record_isolation":
+		r.recordIsolation(getAttempt(), int(getNumber(1)))
 	case "require_https":
 		r.requireHTTPS(getAttempt())
 	default:
@@ -111,7 +113,7 @@ func (r *scheduleRun) runStep(step []any) string {
 			r.attempts = append(r.attempts, a)
 		}
 		transmissions = append(transmissions, []any{
-			slices.Index(r.attempts, a), requestTypeNames[a.requestType], routeNames[a.route], a.kind, a.gatewayIndex, a.usesRetryURL,
+			slices.Index(r.attempts, a), requestTypeNames[a.requestType], routeNames[a.route], a.kind, a.gatewayIndex, a.usesRetryURL, a.failover,
 		})
 	}
 	var states []string

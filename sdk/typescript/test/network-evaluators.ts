@@ -36,8 +36,9 @@ export function evaluateSchedule({ fraction, quiet_seconds, steps }: any) {
     const transmissions = [];
     for (let attempt; (attempt = scheduler.poll(input));) {
       if (!attempts.includes(attempt)) attempts.push(attempt);
-      const { requestType, route, kind, gatewayIndex, usesRetryUrl } = attempt;
-      transmissions.push([attempts.indexOf(attempt), requestType, route, kind, gatewayIndex, usesRetryUrl]);
+      const { requestType, route, kind, gatewayIndex, usesRetryUrl, failover } = attempt;
+      const destination = [gatewayIndex, usesRetryUrl, failover];
+      transmissions.push([attempts.indexOf(attempt), requestType, route, kind, ...destination]);
     }
     const [states, dueTime] = [REQUEST_TYPES.map((type) => scheduler.getState(type)), scheduler.getDueTime()];
     return [transmissions, states.join(" "), dueTime < Infinity ? dueTime : null];

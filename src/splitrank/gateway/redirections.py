@@ -9,6 +9,7 @@ from pathlib import Path
 
 from splitrank.config.gateway import GatewayConfig
 from splitrank.environment import get_monotonic_time
+from splitrank.protocol.messages import Failover
 
 _SLOT_COUNT = 1 << 21
 # The device's checksum, `slate_counter`, the refused attempts and probes, and the time of the first.
@@ -29,6 +30,7 @@ def compute_return_seconds(gateway: GatewayConfig, listed_count: int) -> float:
     """Return the time after which a repeated sync shows that its device has tried every listed gateway.
 
     The app's own URL is tried third, and may lead to a listed node. These are the SDKs' longest backoffs.
+    It applies only to a sync without a Failover, such as those of apps up to 0.5.0.
     """
     if listed_count < 2:
         return 0.0
@@ -69,7 +71,9 @@ class RedirectionTable:
             with contextlib.suppress(OSError):
                 self._path.unlink()
 
-    def admit_sync(self, device_id: bytes, slate_counter: int, *, is_probe: bool = False) -> bool:
+    def admit_sync(
+        self, device_id: bytes, slate_counter: int, *, is_probe: bool = False, failover: int = Failover.NONE
+    ) -> bool:
         """Return whether to answer the sync.
 
         A probe repeats a datagram at the same gateway, in either order of arrival. So it is counted apart.
@@ -91,7 +95,9 @@ class RedirectionTable:
                 )
                 is_repeated = counts[0] > self._refusal_count or counts[1] > _PROBE_REFUSAL_COUNT
                 if is_admitted := is_repeated and (
-                    attempt_count == _ANSWERED
+                    failover == Failover.COMPLETE
+                    if failover
+                    else attempt_count == _ANSWERED
                     or now >= first_time + self._get_return_seconds(device_id, slate_counter)
                 ):
                     counts = _ANSWERED, 0

@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from splitrank.device.cache import Cache, apply_sync_response_in_steps
 from splitrank.device.clock import BOOT_TIME_KEY, BootTime, Clock
 from splitrank.device.exchange import USE_HTTPS_STATUS, DatagramAttempt, Request, Response
@@ -28,6 +30,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, encode_frame
 from splitrank.protocol.messages import (
     MAX_RECEIPTS_PER_SYNC,
+    PROTOCOL_LEVEL,
     SYNC_PATH,
     UPLOADS_PATH,
     GatewayAddress,
@@ -409,7 +412,10 @@ class ProtocolClient:
                 unix_time=self.clock.get_unix_time(),
                 uptime=self.clock.get_uptime(),
             )
-            path, body = SYNC_PATH, encode_message(self._create_sync_request(sent.receipts))
+            sync = replace(
+                self._create_sync_request(receipts), protocol_level=PROTOCOL_LEVEL + attempt.failover
+            )
+            path, body = SYNC_PATH, encode_message(sync)
         else:
             queued = self.uploader.queue.queued[0]
             upload = UploadRequest(
@@ -601,6 +607,8 @@ class ProtocolClient:
         elif refusal.code == RefusalCode.INVALID_TOKEN:
             self.scheduler.record_token_refusal(sent.attempt, refusal.retry_after_ms / 1000)
             self._observer.on_token_refusal()
+        elif refusal.is_isolated is True:
+            self.scheduler.record_isolation(sent.attempt, len(self.gateways.ordered))
         else:
             is_elsewhere = refusal.code == RefusalCode.RETRY_ELSEWHERE
             self.scheduler.record_failure(

@@ -29,6 +29,10 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
 - A probe over HTTPS at the same gateway, if a datagram is late. A sync probes after each 5 to 60 s of
   silence, or four times that at a session's start.
 
+A sync that an isolated gateway refuses starts a failover. Its rounds follow without backoff and count as one
+failure. It is complete once each gateway has been tried, in at least three attempts. An isolated gateway then
+answers. Backoff resumes twelve attempts later, because a node behind a load balancer must be reached 5 times.
+
 From an hour after its installation, a device sends one upload a day to the gateway's `retry_url`, until one
 succeeds there. Without uploads, it sends a sync in mid-session. Once that URL is verified, syncs and uploads
 over HTTPS use it from their second round on. The exceptions are each 16th round, a round after an attempt
@@ -51,7 +55,7 @@ from random import Random
 from splitrank.device.clock import Clock
 from splitrank.device.networks import NetworkHistory, UdpStatus
 from splitrank.protocol.datagrams import RequestKind
-from splitrank.protocol.messages import RetryParameters
+from splitrank.protocol.messages import Failover, RetryParameters
 
 SYNC_JITTER_FRACTION = 0.25
 MAX_BACKGROUND_ROUND_COUNT = 6  # After this many failed rounds, a `request` is withdrawn.
@@ -60,6 +64,8 @@ _MAX_RETRANSMISSION_COUNT = 3
 _OVERDUE_ROUND_COUNT = 5  # A scrolling device then regains its priority, so that it gets removals.
 _MAIN_URL_ROUND_INTERVAL = 16  # A sync's rounds that avoid the retry URL, in case that has become blocked.
 _FREE_PROBE_COUNT = 2
+_MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
+_EXTRA_FAILOVER_ATTEMPT_COUNT = 12
 _BACKOFF_FACTOR = 3
 _UPLOAD_BACKOFF_FACTOR = 1.5  # With a third of the longest backoff, so an ended outage costs seconds.
 _OPENING_PROBE_FACTOR = 4
@@ -109,6 +115,7 @@ class Attempt:
     index: int  # In its round.
     due_time: float
     start_time: float
+    failover: Failover = Failover.NONE
     uses_retry_url: bool = False  # In a request's first attempt, it is a check of that URL.
     is_late: bool = False
     has_part: bool = False  # Of its response, as opposed to a request to validate the address.
@@ -132,11 +139,23 @@ class _Schedule:
     needs_https: bool = False
     failure_count: int = 0
     gateway_index: int = 0
+    failover_end_index: int = 0  # The `gateway_index` from which the failover is complete. 0 without one.
     due_time: float = -math.inf  # Of the next round.
     late_time: float = math.inf  # Of the current round's next attempt or retransmission.
     deadline: float = math.inf  # Of the current round.
     open_attempts: list[Attempt] = field(default_factory=list)  # The receiving one is last.
     last_attempt: Attempt | None = None
+
+    @property
+    def failover(self) -> Failover:
+        if not self.failover_end_index:
+            return Failover.NONE
+        return Failover.IN_PROGRESS if self.gateway_index < self.failover_end_index else Failover.COMPLETE
+
+    @property
+    def skips_backoff(self) -> bool:
+        end_index = self.failover_end_index
+        return end_index > 0 and self.gateway_index < end_index + _EXTRA_FAILOVER_ATTEMPT_COUNT
 
 
 class Scheduler:
@@ -200,7 +219,7 @@ class Scheduler:
             previous_offset, self._clock_offset = self._clock_offset, self._get_clock_offset()
             self._syncs.due_time -= max(round(self._clock_offset - previous_offset), 0)
             if self._advance_to_now(self._syncs):
-                self._syncs.failure_count = self._syncs.gateway_index = 0
+                self._syncs.failure_count = self._syncs.gateway_index = self._syncs.failover_end_index = 0
                 self._is_retry_url_in_doubt = False
 
     def end_session(self) -> None:
@@ -246,7 +265,7 @@ class Scheduler:
         for schedule in self._schedules:
             if schedule.failure_count and schedule.state is not State.RECEIVING:
                 self._end_round(schedule)
-                schedule.failure_count = 0
+                schedule.failure_count = schedule.failover_end_index = 0
                 schedule.due_time = min(schedule.due_time, self._get_time_after(self._random.uniform(0, 1)))
 
     def record_new_token(self) -> None:
@@ -261,7 +280,8 @@ class Scheduler:
         for schedule in self._schedules:
             while (due_time := max(self._get_event_time(schedule), self.quiet_until)) <= now:
                 if schedule.state is State.WAITING:
-                    schedule.due_time = schedule.deadline = self._draw_backoff_end(schedule, has_slate)
+                    schedule.deadline = self._draw_backoff_end(schedule, has_slate)
+                    schedule.due_time = now if schedule.skips_backoff else schedule.deadline
                     return self._start_round(schedule, due_time, has_ticket, has_slate)
                 if schedule.deadline <= now:
                     self._fail_round(schedule)
@@ -326,7 +346,7 @@ class Scheduler:
         start_time = max(arrival_time, self.quiet_until)
         quiet_end_time = start_time + self._quiet_seconds * self._clock.time_scale
         for schedule in self._schedules:
-            schedule.gateway_index = 0
+            schedule.gateway_index = schedule.failover_end_index = 0
             if not schedule.is_requested:
                 schedule.due_time = max(schedule.due_time, quiet_end_time)
         jitter_factor = self._random.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION)
@@ -353,6 +373,15 @@ class Scheduler:
             schedule.due_time = max(schedule.due_time, retry_time)
         if not schedule.open_attempts and schedule.late_time == math.inf:
             self._fail_round(schedule)
+
+    def record_isolation(self, attempt: Attempt, gateway_count: int) -> None:
+        """The refusal of `attempt` has `is_isolated`. `gateway_count` is the length of the device's list."""
+        syncs = self._syncs
+        if attempt.request_type is RequestType.SYNC and not syncs.failover_end_index:
+            syncs.failover_end_index = attempt.gateway_index + max(gateway_count, _MIN_FAILOVER_ATTEMPT_COUNT)
+            syncs.needs_https |= attempt.route is Route.PROBE  # Datagrams may reach no other gateway either.
+            syncs.due_time = self._clock.get_monotonic_time()
+        self.record_failure(attempt)
 
     def close_other_attempts(self, attempt: Attempt) -> None:
         """Leave only `attempt` open in its round."""
@@ -438,6 +467,7 @@ class Scheduler:
             index=schedule.last_attempt.index + 1 if schedule.last_attempt else 0,
             due_time=due_time,
             start_time=self._clock.get_monotonic_time(),
+            failover=schedule.failover,
         )
         if route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate):
             self._select_url(attempt)
@@ -477,7 +507,7 @@ class Scheduler:
             attempt.has_timed_out = True
         self._end_round(schedule)
         self._advance_to_now(schedule)
-        schedule.failure_count += 1
+        schedule.failure_count += not (schedule.failure_count and schedule.skips_backoff)
         schedule.gateway_index += 1
         is_upload = schedule.request_type is RequestType.UPLOAD
         max_round_count = MAX_UPLOAD_ROUND_COUNT if is_upload else MAX_BACKGROUND_ROUND_COUNT

@@ -39,6 +39,17 @@ BlockCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_BLOCK_COUNT)]
 Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 
 
+class Failover(IntEnum):
+    """Added to `protocol_level` after an isolated gateway's refusal. Release 0.5.0 refuses a new field."""
+
+    NONE = 0
+    IN_PROGRESS = 0x100
+    COMPLETE = 0x200  # The device has tried each of its gateways since that refusal.
+
+
+FAILOVER_MASK = Failover.IN_PROGRESS | Failover.COMPLETE
+
+
 class SyncRequest(Message, frozen=True, kw_only=True):
     """Every field follows from the app's settings, presence and earlier responses."""
 

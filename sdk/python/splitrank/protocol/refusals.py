@@ -56,6 +56,8 @@ class Refusal(msgspec.Struct, frozen=True):
     code: RefusalCode
     message: str
     retry_after_ms: UInt32 = 0
+    # True if the gateway cannot read the store, and answers a device that has tried every other one.
+    is_isolated: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class RefusalError(SplitRankError):
@@ -64,3 +66,9 @@ class RefusalError(SplitRankError):
     def __init__(self, code: RefusalCode, message: str, retry_after_ms: int = 0) -> None:
         super().__init__(message)
         self.refusal = Refusal(code, message, retry_after_ms)
+
+
+class IsolationError(RefusalError):
+    def __init__(self, message: str) -> None:
+        super().__init__(RefusalCode.RETRY_ELSEWHERE, message)
+        self.refusal = msgspec.structs.replace(self.refusal, is_isolated=True)

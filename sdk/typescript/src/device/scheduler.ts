@@ -15,6 +15,10 @@ const MAX_RETRANSMISSION_COUNT = 3;
 const OVERDUE_ROUND_COUNT = 5; // A scrolling device then regains its priority, so that it gets removals.
 const MAIN_URL_ROUND_INTERVAL = 16; // A sync's rounds that avoid the retry URL, in case that has become blocked.
 const FREE_PROBE_COUNT = 2;
+const MIN_FAILOVER_ATTEMPT_COUNT = 3; // One URL may lead to several nodes.
+const EXTRA_FAILOVER_ATTEMPT_COUNT = 12;
+const FAILOVER_IN_PROGRESS = 0x100;
+const FAILOVER_COMPLETE = 0x200;
 const BACKOFF_FACTOR = 3;
 const UPLOAD_BACKOFF_FACTOR = 1.5; // With a third of the longest backoff, so an ended outage costs seconds.
 const OPENING_PROBE_FACTOR = 4;
@@ -44,6 +48,7 @@ export interface Attempt {
   failureCount: number; // Earlier rounds of this request.
   index: number; // In its round.
   startTime: number;
+  failover: number; // A sync adds it to its `protocolLevel`.
   usesRetryUrl: boolean; // In a request's first attempt, it is a check of that URL.
   isLate?: boolean;
   hasPart?: boolean; // Of its response, as opposed to a request to validate the address.
@@ -75,6 +80,7 @@ class Schedule {
   needsHttps = false;
   failureCount = 0;
   gatewayIndex = 0;
+  failoverEndIndex = 0; // The `gatewayIndex` from which the failover is complete. 0 without one.
   dueTime = -Infinity; // Of the next round.
   lateTime = Infinity; // Of the current round's next attempt or retransmission.
   deadline = Infinity; // Of the current round.
@@ -82,6 +88,15 @@ class Schedule {
   lastAttempt?: Attempt;
 
   constructor(readonly requestType: RequestType) {}
+
+  get failover(): number {
+    const endIndex = this.failoverEndIndex;
+    return endIndex && (this.gatewayIndex < endIndex ? FAILOVER_IN_PROGRESS : FAILOVER_COMPLETE);
+  }
+
+  get skipsBackoff(): boolean {
+    return this.failover > 0 && this.gatewayIndex < this.failoverEndIndex + EXTRA_FAILOVER_ATTEMPT_COUNT;
+  }
 
   endRound(): void {
     [this.state, this.openAttempts, this.lastAttempt] = ["waiting", [], undefined];
@@ -151,7 +166,7 @@ export class Scheduler {
     this.clockOffset = this.getClockOffset();
     syncs.dueTime -= Math.max(Math.round(this.clockOffset - previousOffset), 0);
     if (!this.advanceToNow(syncs)) return;
-    syncs.failureCount = syncs.gatewayIndex = 0;
+    syncs.failureCount = syncs.gatewayIndex = syncs.failoverEndIndex = 0;
     this.isRetryUrlInDoubt = false;
   }
 
@@ -201,7 +216,7 @@ export class Scheduler {
     for (const schedule of this.schedules) {
       if (schedule.failureCount === 0 || schedule.state === "receiving") continue;
       schedule.endRound();
-      schedule.failureCount = 0;
+      schedule.failureCount = schedule.failoverEndIndex = 0;
       schedule.dueTime = Math.min(schedule.dueTime, this.getTimeAfter(this.drawFraction()));
     }
   }
@@ -219,7 +234,8 @@ export class Scheduler {
     for (const schedule of this.schedules) {
       for (let dueTime; (dueTime = Math.max(this.getEventTime(schedule), this.quietUntil)) <= now;) {
         if (schedule.state === "waiting") {
-          schedule.dueTime = schedule.deadline = this.drawBackoffEnd(schedule, input);
+          schedule.deadline = this.drawBackoffEnd(schedule, input);
+          schedule.dueTime = schedule.skipsBackoff ? now : schedule.deadline;
           return this.startRound(schedule, input);
         }
         if (schedule.deadline <= now) this.failRound(schedule);
@@ -294,7 +310,7 @@ export class Scheduler {
     // A response that arrives during training is handled after it, so the quiet periods add up.
     const startTime = Math.max(arrivalTime, this.quietUntil);
     for (const schedule of this.schedules) {
-      schedule.gatewayIndex = 0;
+      schedule.gatewayIndex = schedule.failoverEndIndex = 0;
       if (!schedule.isRequested) schedule.dueTime = Math.max(schedule.dueTime, startTime + this.quietSeconds);
     }
     const jitterFactor = this.drawBetween(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION);
@@ -321,6 +337,17 @@ export class Scheduler {
       schedule.dueTime = Math.max(schedule.dueTime, this.getTimeAfter(delaySeconds));
     }
     if (schedule.openAttempts.length === 0 && schedule.lateTime === Infinity) this.failRound(schedule);
+  }
+
+  /** The refusal of `attempt` has `is_isolated`. `gatewayCount` is the length of the device's list. */
+  recordIsolation(attempt: Attempt, gatewayCount: number): void {
+    const { syncs } = this;
+    if (attempt.requestType === "sync" && !syncs.failoverEndIndex) {
+      syncs.failoverEndIndex = attempt.gatewayIndex + Math.max(gatewayCount, MIN_FAILOVER_ATTEMPT_COUNT);
+      syncs.needsHttps ||= attempt.route === "probe"; // Datagrams may reach no other gateway either.
+      syncs.dueTime = this.getTimeAfter(0);
+    }
+    this.recordFailure(attempt);
   }
 
   recordTokenRefusal(attempt: Attempt, retryAfterSeconds: number): void {
@@ -392,7 +419,7 @@ export class Scheduler {
   }
 
   private startAttempt(schedule: Schedule, route: Route, input: PollInput): Attempt {
-    const { requestType, gatewayIndex, failureCount, lastAttempt } = schedule;
+    const { requestType, gatewayIndex, failureCount, failover, lastAttempt } = schedule;
     const [kind, startTime] = [this.getKind(schedule, input), this.getTimeAfter(0)];
     const index = lastAttempt ? lastAttempt.index + 1 : 0;
     const position = { gatewayIndex, failureCount, index };
@@ -402,6 +429,7 @@ export class Scheduler {
       kind,
       ...position,
       startTime,
+      failover,
       usesRetryUrl:
         route !== "datagram" && this.isBacklog(schedule, input) && this.selectRetryUrl(gatewayIndex),
       retransmissionCount: 0,
@@ -442,10 +470,11 @@ export class Scheduler {
   private failRound(schedule: Schedule): void {
     schedule.endRound();
     this.advanceToNow(schedule);
+    if (!(schedule.failureCount && schedule.skipsBackoff)) schedule.failureCount++;
     schedule.gatewayIndex++;
     const maxRoundCount =
       schedule.requestType === "upload" ? MAX_UPLOAD_ROUND_COUNT : MAX_BACKGROUND_ROUND_COUNT;
-    if (++schedule.failureCount >= maxRoundCount) schedule.isRequested = false;
+    if (schedule.failureCount >= maxRoundCount) schedule.isRequested = false;
   }
 
   /** Return whether the request has backed off, and must not displace a new one over HTTPS. */

@@ -17,15 +17,23 @@ export interface Refusal {
   code: string; // Empty for an error page that no gateway wrote, such as a proxy's.
   retryAfterMs: number;
   isPermanent: boolean; // For an upload: delete it.
+  isIsolated?: boolean; // The gateway answers a device that has tried every other one.
 }
 
 /** A datagram has no `httpStatus`, so its code implies one. */
 export function decodeRefusal(body: Uint8Array, httpStatus?: number): Refusal {
   try {
-    const { code, retry_after_ms = 0 } = JSON.parse(decodeText(body.subarray(0, MAX_REFUSAL_BYTES)));
+    const fields = JSON.parse(decodeText(body.subarray(0, MAX_REFUSAL_BYTES)));
+    const { code, retry_after_ms = 0, is_isolated: isIsolated } = fields;
     const status = httpStatus ?? PERMANENT_REFUSAL_STATUSES.get(code) ?? 503;
     const isPermanent = PERMANENT_REFUSAL_STATUSES.get(code) === status;
-    return { status, code: text.parse(code), retryAfterMs: uint32.parse(retry_after_ms), isPermanent };
+    return {
+      status,
+      code: text.parse(code),
+      retryAfterMs: uint32.parse(retry_after_ms),
+      isPermanent,
+      isIsolated,
+    };
   } catch {
     return { status: httpStatus ?? 502, code: "", retryAfterMs: 0, isPermanent: false };
   }

@@ -1,0 +1,22 @@
+/** After an isolated gateway's refusal, a device tries its other gateways at once, and then says so. */
+
+import { expect, test } from "vitest";
+import { SyncRequest } from "../src/protocol/messages.js";
+import { decodeMessage } from "../src/protocol/wire.js";
+import { phone, runFor } from "./phone.js";
+
+test("isolated gateways answer without a backoff once each has been tried", async () => {
+  const getLevel = (body: Uint8Array) => decodeMessage(SyncRequest, body).protocolLevel;
+  phone.device.requestSync();
+  await runFor(10);
+  phone.sent = [];
+  phone.answer = (url, body, signal) =>
+    getLevel(body) === 514
+      ? phone.serve(url, body, signal)
+      : Response.json({ code: "retry_elsewhere", is_isolated: true }, { status: 503 });
+  phone.device.requestSync();
+  await runFor(0.2);
+  expect(phone.sent.map(({ body }) => getLevel(body))).toEqual([2, 258, 258, 514]);
+  expect(new Set(phone.sent.map(({ url }) => url)).size).toBe(2);
+  expect(phone.countEvents("install")).toBe(2);
+});

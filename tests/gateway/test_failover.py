@@ -1,0 +1,100 @@
+"""After an isolated gateway's refusal, a device tries its other gateways at once, and then says so."""
+
+import asyncio
+from random import Random
+
+import msgspec
+import pytest
+
+from fixtures.scripted_gateway import GATEWAYS, VirtualClock, VirtualPhone
+from fixtures.seeds import list_seeds
+from fixtures.virtual_shop import open_shop
+from splitrank.device.networks import NetworkHistory
+from splitrank.device.scheduler import RequestType, Scheduler
+from splitrank.gateway.freshness import LEASE_SECONDS
+from splitrank.gateway.redirections import RedirectionTable
+from splitrank.protocol.messages import PROTOCOL_LEVEL, Failover, SyncRequest
+from splitrank.protocol.refusals import IsolationError, RefusalCode
+from splitrank.protocol.wire import decode_request
+from splitrank.simulation.virtual.machines import get_node_host
+
+_ISOLATION = 503, msgspec.json.encode(IsolationError("refused").refusal)
+
+
+def run_sync(node_names, tables, *, has_ticket=False):
+    """Return the node that answers, and the elapsed seconds. A name starts with the node's condition."""
+    clock = VirtualClock()
+    (scheduler := Scheduler(clock, Random(0), NetworkHistory(clock))).request(RequestType.SYNC)
+    while clock.now < 300:
+        if not (attempt := scheduler.poll(has_ticket=has_ticket, has_slate=True)):
+            clock.now = scheduler.get_due_time()
+            continue
+        name = node_names[attempt.gateway_index % len(node_names)]
+        if name in tables and not tables[name].admit_sync(bytes(16), 0, failover=attempt.failover):
+            scheduler.record_isolation(attempt, len(node_names))
+        elif name.startswith(("stopped", "proxied")):
+            scheduler.record_failure(attempt, 0.0 if name.startswith("proxied") else None)
+        elif not name.startswith("silent"):
+            return name, clock.now
+    return None, clock.now
+
+
+@pytest.mark.parametrize("seed", list_seeds(3))
+def test_isolated_node_answers_soon_and_only_if_no_gateway_is_current(tmp_path, seed):
+    """A name that repeats is another URL of its node. The gateways' estimate of the return is always due."""
+    rng, conditions = Random(seed), ["isolated", "isolated", "silent", "stopped", "proxied", "current"]
+    for index in range(300):
+        names = [
+            "isolated-0",
+            *(f"{rng.choice(conditions)}-{rng.randrange(2)}" for _ in range(rng.randrange(6))),
+        ]
+        tables = {
+            each: RedirectionTable(tmp_path / f"{index}-{each}") for each in names if "isolated" in each
+        }
+        name, seconds = run_sync(names, tables, has_ticket=rng.random() < 0.5)
+        expected = "current" if any("current" in each for each in names) else "isolated"
+        assert name and name.startswith(expected), names
+        assert seconds == 0 or any(each.startswith(("silent", "proxied")) for each in names), names
+
+
+def test_three_isolated_nodes_behind_a_load_balancer_cost_no_backoff(tmp_path):
+    names = [f"isolated-{index}" for index in range(3)]
+    tables = {each: RedirectionTable(tmp_path / each, has_load_balancer=True) for each in names}
+    assert run_sync(names, tables) == (names[0], 0)
+
+
+def test_gateways_that_always_refuse_get_a_bounded_number_of_attempts_without_backoff():
+    phone = VirtualPhone()
+    phone.answer = lambda path, body: _ISOLATION
+    phone.device.start_session()
+    phone.run_for(0)
+    failovers = [
+        decode_request(each.body, SyncRequest).protocol_level - PROTOCOL_LEVEL for _, each in phone.sent
+    ]
+    assert failovers == [Failover.NONE, *[Failover.IN_PROGRESS] * 2, *[Failover.COMPLETE] * 13]
+    assert {each.gateways[0] for _, each in phone.sent[:3]} == {*GATEWAYS}
+    phone.run_for(40)
+    assert len(phone.sent) < 16 + 40
+    phone.go_online()
+    phone.run_for(100)
+    assert decode_request(phone.sent[-1][1].body, SyncRequest).protocol_level == PROTOCOL_LEVEL
+
+
+@pytest.mark.virtual_time
+async def test_gateway_follows_the_failover_of_a_device_instead_of_its_own_estimate(tmp_path):
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        survivor, revision = shop.nodes[3], await shop.sync(shop.nodes[3])
+        for node in shop.nodes[:3]:
+            get_node_host(node).is_connected = False
+        await asyncio.sleep(LEASE_SECONDS)
+
+        async def send_sync(device, failover):
+            return await shop.sync(survivor, device, 7, protocol_level=PROTOCOL_LEVEL + failover)
+
+        for device in ("slow", "fast"):
+            assert (
+                await shop.post_sync(survivor, shop.encode_sync(device, 7), "")
+            ).refusal.is_isolated is True
+        assert await send_sync("fast", Failover.COMPLETE) == revision
+        await shop.wait_for_return()
+        assert await send_sync("slow", Failover.IN_PROGRESS) == RefusalCode.RETRY_ELSEWHERE
