@@ -13,6 +13,7 @@ from fixtures.seeds import list_seeds
 from fixtures.virtual_shop import open_shop
 from splitrank.catalog.head import read_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.cluster.etcd.resumption import resume_groups
 from splitrank.config.gateway import GatewayConfig
 from splitrank.device.clock import Clock
 from splitrank.device.gateways import GatewayList
@@ -185,6 +186,23 @@ async def test_store_node_that_has_not_started_is_no_voter(tmp_path):
         assert (await shop.sync_repeatedly(shop.nodes[2], 4))[0] == {_REFUSAL}
 
 
+async def test_node_that_a_resume_has_removed_shows_no_outage(tmp_path):
+    """After an eviction, its member is one of two voters, and it never learns of the resume."""
+    async with open_shop(tmp_path, store_settings={"absent_member_timeout_seconds": 5}) as shop:
+        lost_node = shop.nodes[1]
+        async with shop.faults.machines[2].keep_stopped(is_silent=True):
+            await asyncio.sleep(20)
+            shop.cut_off([lost_node])
+            get_node_host(lost_node).is_connected = False  # For the operator too.
+            await asyncio.sleep(5)
+        await asyncio.sleep(10)
+        await resume_groups(shop.operator.config, [lost_node.config.name], 120)
+        await shop.recall_item()
+        get_node_host(lost_node).is_connected = True
+        await asyncio.sleep(LEASE_SECONDS)
+        assert (await shop.sync_repeatedly(lost_node, 4))[0] == {_REFUSAL}
+
+
 @pytest.mark.parametrize("lost_index", range(3))
 async def test_loss_of_any_store_node_delays_no_sync_under_a_stream_of_recalls(tmp_path, lost_index):
     """One of them is the leader, and each is the first store node of a gateway node."""
@@ -263,14 +281,16 @@ async def test_no_majority_can_commit_before_the_outage_time(seed):
             for _ in range(rng.randint(1, 5))
         ]
 
-        def is_blocked(time, votes=votes):
+        listed_names = rng.sample(names, rng.choice([0, 3, 5]))
+
+        def is_blocked(time, votes=votes, listed_names=listed_names):
             covered = {name for vote in votes if vote.start_time >= time for name in vote.member_names}
             return all(
                 covered.intersection(majority)
                 for vote in votes
-                for voters in vote.voter_sets
+                for voters in (*vote.voter_sets, listed_names)
                 for majority in itertools.combinations(voters, len(voters) // 2 + 1)
             )
 
         expected = max((vote.start_time for vote in votes if is_blocked(vote.start_time)), default=-math.inf)
-        assert compute_outage_time(votes, names) == expected
+        assert compute_outage_time(votes, listed_names) == expected

@@ -46,7 +46,7 @@ def compute_outage_time(votes: Collection[ReplicaRead], listed_names: Sequence[s
     """Return the latest time by which `votes` cover a member of every majority.
 
     Members may differ about the voters during a change, so each of their views must be covered.
-    `listed_names` apply only if no member gave its view.
+    So must `listed_names`, the topology's group, because `store resume` removes a minority of it unnoticed.
     """
     times: dict[str, float] = {}
     for vote in sorted(votes, key=lambda vote: vote.start_time):
@@ -54,10 +54,10 @@ def compute_outage_time(votes: Collection[ReplicaRead], listed_names: Sequence[s
 
     def compute_time(names: Sequence[str]) -> float:
         ordered_times = sorted((times.get(name, -math.inf) for name in names), reverse=True)
-        return ordered_times[count_blocking_voters(len(names)) - 1] if names else -math.inf
+        return ordered_times[count_blocking_voters(len(names)) - 1]
 
-    voter_sets = [each for vote in votes for each in vote.voter_sets]
-    return min(map(compute_time, voter_sets)) if voter_sets else compute_time(listed_names)
+    voter_sets = [listed_names, *(each for vote in votes for each in vote.voter_sets)]
+    return min(map(compute_time, filter(None, voter_sets)), default=-math.inf)
 
 
 class WitnessSurvey:
