@@ -24,6 +24,7 @@ The 2 s are an idle worker's wait for its lease, which begins with the first syn
 | Start again after a refusal with `retry_after_ms` | A proxy's error page for a dead node would then stop the feed for the whole outage |
 
 **Cost.** A sync can make 12 attempts beyond its list without backoff, and that load was not measured. A silent gateway still costs its timeout, up to 10 s over HTTPS.
+The bundle grew by 173 bytes gzipped, and its limit from 88,300 to 88,500.
 Apps up to 0.5.0 keep the wait and the estimate, as does a device that misses the refusal.
 
 **Tests.** `tests/gateway/test_failover.py`, `failover.test.ts`, and twelve `schedules` vectors.
