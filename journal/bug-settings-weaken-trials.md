@@ -7,5 +7,5 @@
 - **Rejected.** Counting each counter as a device without a vote misses the fixed arms, lets attackers raise the threshold, and gives 0.43 at a fraction of 0.5 with two daily uploads.
   Refusing a fixed arm's comparisons would keep the threshold low, but not cover an arm that ends just before the round does.
 - **Cost.** At a fraction of 0.1, 1,000 votes need 581 wins instead of 578. An arm's `fraction` must be truthful if tokens assign the arms.
-  An audit accepts the decision under any setting since the trial began, and under the rule of 0.5.0.
+  The audit's first version [guessed the threshold](bug-audit-guesses-voter-limit.md).
 - **Test.** `test_attackers_are_a_share_of_the_devices_that_settings_keep_from_voting_too`.

@@ -42,7 +42,7 @@ from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import BaseTally
 from splitrank.versions.audit import audit_version
 from splitrank.versions.gate import Release, advance_gate, open_gate
-from splitrank.versions.gated_manifests import decode_training_weights
+from splitrank.versions.gated_manifests import apply_fold, decode_training_weights
 from splitrank.versions.manifests import get_manifest_key, require_manifest
 from splitrank.versions.releases import publish_feature_space, roll_back
 from splitrank.versions.validation_records import save_validation_set
@@ -371,6 +371,48 @@ async def test_attackers_are_a_share_of_the_devices_that_settings_keep_from_voti
     assert (latest.model.weights != FIRST_WEIGHTS.tobytes()) == is_accepted
     await feed.set_metrics(fraction=1.0 if is_accepted else 0.0)
     await audit_versions(harness, latest)
+
+
+async def start_unanimous_trial(harness):
+    await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)
+    model = (await publish_next_round(harness)).model
+    await harness.submit_all(
+        [create_comparison(model.version, each, True) for each in create_cohort_ids(model, 16)]
+    )
+
+
+@pytest.mark.parametrize(("fraction", "used_share"), [(0.8, 1.0), (0.0, 0.2)])
+async def test_audit_finds_a_trial_that_was_decided_with_another_voter_share(
+    start_harness, monkeypatch, fraction, used_share
+):
+    harness = await start_harness(comparison_round_seconds=DAY_SECONDS / 4)
+    feed = Operator(harness.config, harness.stores).feed
+    await start_unanimous_trial(harness)
+    await feed.set_metrics(fraction=fraction)
+    monkeypatch.setattr(
+        "splitrank.versions.folding.apply_fold",
+        lambda *arguments, **options: apply_fold(*arguments, **options | {"voter_share": used_share}),
+    )
+    latest = await publish_next_round(harness)
+    await feed.set_metrics(fraction=0.8)
+    report = await audit_version(harness.stores, latest.training.validation.round_version)
+    assert report.mismatches == ["the validation differs"]
+
+
+async def test_audit_matches_after_a_restore_has_replaced_the_settings_of_a_trial(start_harness, tmp_path):
+    harness = await start_harness(with_aggregator=False, comparison_round_seconds=DAY_SECONDS / 4)
+    await erase_stores(harness.stores)
+    operator = Operator(harness.config, harness.stores)
+    await operator.import_catalog(ITEMS)
+    harness.start_aggregator()
+    await start_unanimous_trial(harness)
+    await operator.feed.set_metrics(fraction=0.8)
+    latest = await publish_next_round(harness)
+    await create_backup(operator, tmp_path / "backup", lambda *_: None)
+    await erase_stores(harness.stores)
+    await operator.feed.set_metrics(fraction=0.1)
+    await restore_backup(operator, tmp_path / "backup", lambda *_: None)
+    assert (await audit_version(harness.stores, latest.training.validation.round_version)).mismatches == []
 
 
 @pytest.mark.parametrize("kind", [UploadKind.DELTA, UploadKind.TRAINING_DELTA])

@@ -35,7 +35,8 @@ from splitrank.versions.gated_manifests import (
 from splitrank.versions.lineage import create_manifest
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.validation_records import load_validator
-from splitrank.versions.voter_share import list_voter_shares
+from splitrank.versions.voter_limits import read_applied_limit
+from splitrank.versions.voter_share import read_voter_share
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -79,12 +80,7 @@ async def _recompute_weights(
 
 
 async def _check_gate(
-    store: Store,
-    manifest: Manifest,
-    parent: Manifest,
-    training: FoldResult,
-    release: Release,
-    voter_share: float,
+    store: Store, manifest: Manifest, parent: Manifest, training: FoldResult, release: Release
 ) -> bool:
     """Return whether the model and the recorded decision follow from `training`."""
     if isinstance(manifest.training_state, bytes):  # Earlier releases served every fold.
@@ -102,6 +98,10 @@ async def _check_gate(
     expected = replace(expected, model=model, tallies=manifest.tallies)
     if kind in (VersionKind.FOLD, VersionKind.RESTORE):
         ends_round = validation.round_version == manifest.model.version
+        voter_share = 1.0
+        if ends_round and release > Release.V0_3:
+            voter_limit = await read_applied_limit(store, manifest.model.version)
+            voter_share = await read_voter_share(store, parent, manifest, voter_limit)
         expected = await asyncio.to_thread(
             apply_fold,
             expected,
@@ -135,13 +135,11 @@ async def _check_gate(
 async def _check_gate_of_any_release(
     store: Store, manifest: Manifest, parent: Manifest, training: FoldResult
 ) -> bool:
-    """A manifest does not name the release that published it."""
-    ends_round = manifest.training.validation.round_version == manifest.model.version
-    voter_shares = await list_voter_shares(store, parent, manifest) if ends_round else [1.0]
-    for release in reversed(Release):
-        for voter_share in voter_shares if release > Release.V0_3 else [1.0]:
-            if await _check_gate(store, manifest, parent, training, release, voter_share):
-                return True
+    """A manifest does not name the release that published it, but no earlier one applies a voter limit."""
+    has_voter_limit = await read_applied_limit(store, manifest.model.version) != 1.0
+    for release in [max(Release)] if has_voter_limit else reversed(Release):
+        if await _check_gate(store, manifest, parent, training, release):
+            return True
     return False
 
 

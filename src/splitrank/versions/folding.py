@@ -33,6 +33,7 @@ from splitrank.versions.outages import is_round_interrupted
 from splitrank.versions.quality import encode_alert, list_reports, read_packed_reports, read_stored_alert
 from splitrank.versions.validation_records import ValidationHead, load_validator, read_head_and_condition
 from splitrank.versions.validation_set import Validator
+from splitrank.versions.voter_limits import encode_applied_limit, read_lowest_limit
 from splitrank.versions.voter_share import read_voter_share
 
 _MIN_CLEARING_REPORT_COUNT = 100  # An alert takes at least 76.
@@ -178,7 +179,15 @@ async def fold_logs(
         ends_round &= is_cleared
         if has_reports or ends_round:
             draft = draft._replace(encoded_alert=encode_alert(None if ends_round else stored_alert))
-    voter_share = await read_voter_share(stores.control, parent.manifest, manifest) if ends_round else 1.0
+    voter_share = 1.0
+    if ends_round and ends_trial:
+        voter_limit = await read_lowest_limit(
+            stores.control, parent.manifest.training.validation.trial_version
+        )
+        voter_share = await read_voter_share(stores.control, parent.manifest, manifest, voter_limit)
+        draft = draft._replace(
+            puts={**draft.puts, **encode_applied_limit(manifest.model.version, voter_limit)}
+        )
     manifest = await asyncio.to_thread(
         apply_fold,
         manifest,

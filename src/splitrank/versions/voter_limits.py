@@ -64,10 +64,24 @@ async def encode_replaced_limit(
     return {f"{_get_version_prefix(latest.version)}{limit!r}": b"1"}
 
 
-async def read_voter_limits(store: StoreReader, first_version: int) -> set[float]:
-    """Return every limit that has applied since the publication of `first_version`."""
+async def read_lowest_limit(store: StoreReader, first_version: int) -> float:
+    """Return the lowest limit that has applied since the publication of `first_version`."""
     limit = compute_voter_limit(await store.get_value(SETTINGS_KEY))  # First, so that no change is missed.
     entries = await store.get_range(
         _get_version_prefix(first_version), _get_version_prefix(MAX_VERSION + 1), _MAX_REPLACED_COUNT
     )
-    return {limit, *(float(key.rpartition("/")[2]) for key, _ in entries)}
+    return min([limit, *(float(key.rpartition("/")[2]) for key, _ in entries)])
+
+
+def _get_applied_key(version: int) -> str:
+    return f"versions/applied-voter-limits/{version:010}"
+
+
+def encode_applied_limit(version: int, limit: float) -> dict[str, bytes]:
+    """Return the write with which an audit repeats the decision of `version`, whatever the later settings."""
+    return {} if limit == 1.0 else {_get_applied_key(version): repr(limit).encode()}
+
+
+async def read_applied_limit(store: StoreReader, version: int) -> float:
+    """It is 1 for every version of release 0.5.0 or older."""
+    return float(await store.get_value(_get_applied_key(version)) or 1.0)

@@ -3,26 +3,17 @@
 from splitrank.protocol.versions import Manifest
 from splitrank.store.interface import StoreReader
 from splitrank.versions.manifests import read_manifests
-from splitrank.versions.voter_limits import read_voter_limits
 
 _PAGE_LENGTH = 128
 
 
-async def read_voter_share(store: StoreReader, parent: Manifest, fold: Manifest) -> float:
-    """Return a lower bound for the trial through `fold`."""
-    return min(await list_voter_shares(store, parent, fold))
-
-
-async def list_voter_shares(store: StoreReader, parent: Manifest, fold: Manifest) -> list[float]:
-    """Return the share as of release 0.5.0, and under each of the feed's settings since the trial's start.
-
-    An audit must try each, because the settings may have changed since `fold`.
-    """
-    if not parent.model.candidate_weights:
-        return [1.0]
-    limits = await read_voter_limits(store, parent.training.validation.trial_version)
-    app_share = await _read_voting_app_share(store, parent, fold)
-    return [app_share * limit for limit in sorted({1.0, *limits}, reverse=True)]
+async def read_voter_share(store: StoreReader, parent: Manifest, fold: Manifest, voter_limit: float) -> float:
+    """Return a lower bound for the trial through `fold`. `voter_limit` follows from the settings."""
+    return (
+        voter_limit * await _read_voting_app_share(store, parent, fold)
+        if parent.model.candidate_weights
+        else 1.0
+    )
 
 
 async def _read_voting_app_share(store: StoreReader, parent: Manifest, fold: Manifest) -> float:
