@@ -288,3 +288,22 @@ def test_images_of_an_erased_slate_are_deleted_and_not_listed_again(erasure, is_
     urls = phone.device.get_prefetch_urls(is_metered=False)
     fetch_images(urls)
     assert urls and not personal_urls & {*urls, *files}
+
+
+def test_erased_image_that_is_listed_again_survives_a_parallel_download():
+    def fetch_images():
+        urls = phone.device.get_prefetch_urls(is_metered=False)
+        files.update(urls)
+        for url in urls:
+            files.difference_update(phone.device.record_cached_image(url, 1000))
+
+    phone, files = open_phone(), set()
+    renew_slate(phone)
+    personal_urls = {tile.image for tile in list_personal_tiles(phone).values()}
+    fetch_images()
+    fetch_images()
+    erase_slate(phone, "withdrawal")
+    phone.device.set_consent(True)
+    renew_slate(phone)
+    fetch_images()
+    assert all(map(phone.device.images.can_show_image, personal_urls)) and personal_urls <= files

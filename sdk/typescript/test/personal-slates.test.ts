@@ -229,6 +229,48 @@ test.each(ERASURES)(
   },
 );
 
+async function renewErasedSlate() {
+  await phone.device.setConsent(false);
+  await phone.device.setConsent(true);
+  await phone.device.setPersonalSlate(fetchSlate());
+}
+
+test("an erased image that is listed again survives a parallel download", async () => {
+  const files = new Set<string>();
+  function fetchImages() {
+    const urls = phone.device.getPrefetchUrls({ isMetered: false });
+    urls.forEach((url) => files.add(url));
+    for (const url of urls) phone.device.recordCachedImage(url, 1000).forEach((each) => files.delete(each));
+    return urls;
+  }
+  await setSlateAndGoOffline();
+  fetchImages();
+  fetchImages();
+  await renewErasedSlate();
+  expect(fetchImages().filter(isPersonalUrl)).toHaveLength(NUMBERS.length);
+  expect([...files].filter(isPersonalUrl)).toHaveLength(NUMBERS.length);
+});
+
+test("a PhotoCache's slow deletions spare the photos of the next slate", async () => {
+  const photos = new Map<string, Photo>();
+  const store: PhotoStore = {
+    listByteCounts: async () => new Map(),
+    readPhoto: async (url) => photos.get(url),
+    writePhoto: async (url, photo) => void photos.set(url, photo),
+    deletePhoto: (url) => new Promise((resolve) => setTimeout(() => resolve(void photos.delete(url)), 2000)),
+  };
+  await phone.runSession(2, 0);
+  await phone.device.setPersonalSlate(fetchSlate());
+  phone.device.setMetered(false);
+  const opening = PhotoCache.open(phone.device, store, async () => new Response("photo"));
+  phone.device.startSession();
+  await runFor(200);
+  await opening;
+  await renewErasedSlate();
+  await runFor(400);
+  expect([...photos.keys()].filter(isPersonalUrl)).toHaveLength(NUMBERS.length);
+});
+
 test("a logout erases the photos of the shopper's product pages", async () => {
   const store: any = { listByteCounts: async () => new Map(), readPhoto: async () => undefined };
   const opening = PhotoCache.open(phone.device, store, async () => new Response("photo"));

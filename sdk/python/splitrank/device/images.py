@@ -195,7 +195,10 @@ class ImagePlanner:
                 self._mask[1],
             )
             self._set_photo_mask(is_same_image if mask is None else is_same_image | mask)
-            erased_urls, self._erased_urls = sorted(self._erased_urls - {url}), set()
+            self._erased_urls.discard(url)
+            # The app may already have downloaded one that is listed again.
+            erased_urls = sorted(self._erased_urls - self._reservations.keys())
+            self._erased_urls.difference_update(erased_urls)
             return erased_urls + (
                 self._evict_images() if self._cached_bytes > self._policy.cache_bytes else []
             )

@@ -29,7 +29,7 @@ export class ImagePlanner {
   storedSpending = createSpending(0); // Of all tabs.
   onErase?: (urls: string[]) => void; // The app must delete their images.
   mustRepeatErasure = false; // At `setCachedImages`, because the app may not have completed it.
-  private readonly erasedUrls: string[] = []; // `recordImage` has not yet returned them.
+  private readonly erasedUrls = new Set<string>(); // `recordImage` has not yet returned them.
   private readonly revokedNetworks = new Map<string, Network>(); // By URL of a reservation before an erasure.
   private unsavedSpending = createSpending(0);
   private readonly cachedHashes = new Set<number>();
@@ -56,7 +56,7 @@ export class ImagePlanner {
   }
 
   get isErasurePending(): boolean {
-    return this.mustRepeatErasure || this.erasedUrls.length > 0;
+    return this.mustRepeatErasure || this.erasedUrls.size > 0;
   }
 
   getPictureFields(url: string) {
@@ -168,7 +168,7 @@ export class ImagePlanner {
     this.findMissingRows(pool, this.cached.size);
     const urls = this.listCachedUrls(false);
     urls.forEach(this.removeImage);
-    this.erasedUrls.push(...urls);
+    for (const url of urls) this.erasedUrls.add(url);
     this.mustRepeatErasure = true;
     this.onErase?.(urls);
   }
@@ -213,7 +213,10 @@ export class ImagePlanner {
     this.unsavedSpending[reservation.network] += byteCount - reservation.byteCount;
     if (!isCached) return (this.recordFailure(hashText(url)), []);
     this.addImage(url, byteCount);
-    const erasedUrls = this.erasedUrls.splice(0).filter((each) => !this.cached.has(each));
+    // The app may already have downloaded one that is listed again.
+    const erasedUrls = [...this.erasedUrls].filter(
+      (each) => !this.reservations.has(each) && this.erasedUrls.delete(each) && !this.cached.has(each),
+    );
     return this.cachedBytes > this.policy.cacheBytes ? erasedUrls.concat(this.evictImages()) : erasedUrls;
   }
 

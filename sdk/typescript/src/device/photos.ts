@@ -32,7 +32,7 @@ function formatDataUrl({ mediaType, content }: Photo): string {
 /** During a session, it downloads the photos that the device lists, within the budget of the current network. */
 export class PhotoCache {
   private isPrefetching = false;
-  private erasureCount = 0;
+  private erasure: Promise<unknown> = Promise.resolve(); // The deletions of all erasures so far.
   private pageResetCount = 0; // The device's `resetCount` as of the latest entry of `pagePhotos`.
   private pagePhotos = new Map<string, Promise<{ photo?: Photo }>>();
 
@@ -80,9 +80,12 @@ export class PhotoCache {
     this.pageResetCount = this.device.resetCount;
   }
 
-  private async erasePhotos(urls: string[]): Promise<void> {
-    this.erasureCount++;
-    for (const url of urls) await this.store.deletePhoto(url);
+  private erasePhotos(urls: string[]): Promise<void> {
+    const deleting = this.erasure.then(async () => {
+      for (const url of urls) await this.store.deletePhoto(url);
+    });
+    this.erasure = deleting.catch(() => {});
+    return deleting;
   }
 
   /** Photos share their quota or disk with the records, which must be able to store recalls and prices. */
@@ -103,8 +106,9 @@ export class PhotoCache {
       !errors.length;
     this.isPrefetching = true;
     for (let urls: string[]; canContinue() && (urls = device.getPrefetchUrls({ isMetered })).length > 0;) {
-      const { erasureCount } = this;
-      const canContinueList = () => canContinue() && erasureCount === this.erasureCount;
+      const { erasure } = this;
+      const canContinueList = () => canContinue() && erasure === this.erasure;
+      await erasure; // It may delete a photo that is listed again.
       const runWorker = async () => {
         while (urls.length > 0 && canContinueList())
           await this.prefetchPhoto(urls.shift()!, canContinueList).catch((error) => errors.push(error));
