@@ -3,7 +3,6 @@
 import struct
 import zlib
 from collections import Counter
-from itertools import combinations, product
 
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.history import SURFACE
@@ -19,20 +18,34 @@ def draw_counter(random):
     )
 
 
-def list_counter_suffixes(rules):
-    """Return every value that may follow the outcome in the counter of a device with `rules`."""
-    if not rules.counters:
+def _list_arm_codes(rules):
+    codes = rules.counters.arm_codes[:16] if rules.counters else b""
+    return [codes[start : start + 4] for start in range(0, len(codes), 4)]
+
+
+def list_counter_suffixes(training, rules_by_key, models):
+    """Return every value that may follow the outcome in the counter of `training`. Only the source is free.
+
+    `rules_by_key` has the rules that each client received, by client, digest and revision.
+    """
+    states = training.held_states
+    held_rules = [rules_by_key.get((training.client, *each.rules_key), wire.FeedRules()) for each in states]
+    if not (held_rules and (last_rules := held_rules[-1]).counters):
         return []
-    sources = [(0, zlib.crc32(name.encode())) for name in ("", *rules.counters.surfaces)]
-    sources += [(1, each.campaign_id) for each in rules.campaigns]
-    # A counter omits the flag and the arms that did not apply during its whole session.
-    flags, arm_codes = {0, 0 if rules.frozen_model else 2}, rules.counters.arm_codes[:16]
-    codes = [arm_codes[start : start + 4] for start in range(0, len(arm_codes), 4)]
-    return [
-        struct.pack("<BI", is_campaign | flag, code) + b"".join(kept_codes)
-        for (is_campaign, code), flag, count in product(sources, flags, range(len(codes) + 1))
-        for kept_codes in combinations(codes, count)
-    ]
+    held_models = [models[each.model_version] for each in states]
+    is_ranked_by_base = (
+        all(each.is_reranking_enabled for each in states)
+        and not any(each.frozen_model for each in held_rules)
+        and len({(each.weights, each.feature_space, each.reset_version) for each in held_models}) == 1
+    )
+    arm_codes = b"".join(
+        code
+        for code in _list_arm_codes(last_rules)
+        if all(code in _list_arm_codes(each) for each in held_rules)
+    )
+    sources = [(0, zlib.crc32(name.encode())) for name in ("", *last_rules.counters.surfaces)]
+    sources += [(1, each.campaign_id) for each in last_rules.campaigns]
+    return [struct.pack("<BI", flag | 2 * is_ranked_by_base, code) + arm_codes for flag, code in sources]
 
 
 def _get_cell(payload):

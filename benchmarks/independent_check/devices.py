@@ -11,7 +11,7 @@ from unittest import mock
 
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.apps import create_environment
-from benchmarks.independent_check.history import TIME_SCALE, Display, Training
+from benchmarks.independent_check.history import TIME_SCALE, Display, HeldState, Training
 from splitrank.device.clock import Clock
 from splitrank.device.storage import MemoryStorage
 
@@ -66,7 +66,7 @@ class Phone:
         self._history, self._random = recorder.history, recorder.random
         self._storage, self._clock = _KillingStorage(self._random), _WrongClock()
         self._backup, self._lineage, self._offline_until = None, 0, 0.0
-        self._upload_ids, self._has_consent = set(), True
+        self._upload_ids, self._has_consent, self._held_states = set(), True, []
         self._options = sdk.DeviceOptions(clock=self._clock, **dict(self.option_values))
         self._streams_packs = hasattr(self._options, "accepts_compact")  # As own I/O had to up to 0.4.0.
         if self._streams_packs:
@@ -90,16 +90,26 @@ class Phone:
         return time.time() < self._offline_until
 
     def _record_queue(self):
+        held_states = tuple(self._held_states)
         for upload in self._device.client.uploader.queue.queued:
             if upload.upload_id not in self._upload_ids:
                 self._upload_ids.add(upload.upload_id)
-                self._history.trainings.append(
-                    Training(self._name, time.time(), upload.upload_id, upload.base_version, upload.payload)
-                )
+                content = upload.upload_id, upload.base_version, upload.payload
+                self._history.trainings.append(Training(self._name, time.time(), *content, held_states))
+
+    def _record_held_state(self):
+        cache = self._device.client.cache
+        if hasattr(self._sdk, "counters") and (cache.slate or cache.library.block_count):
+            if hasattr(self._sdk.counters, "create_subject"):  # Release 0.5.0 describes the session's end.
+                self._held_states.clear()
+            state = cache.state
+            rules_key = state.rules.digest, state.rules.revision
+            self._held_states.append(HeldState(state.model_version, rules_key, state.is_reranking_enabled))
 
     async def _exchange_requests(self):
         client = self._device.client
         while request := client.poll_request():
+            self._record_held_state()
             self._history.device_requests.append((self._name, request.path, request.body))
             if not self._has_consent:
                 self._history.requests_without_consent.append((self._name, request.path))
@@ -122,6 +132,7 @@ class Phone:
                 client.handle_failure(request)
                 return
             client.handle_response(request, self._sdk.exchange.Response(status, body, request.gateways[0]))
+            self._record_held_state()
 
     def _convert_tile(self, tile):
         offset_seconds = self._device.client.cache.state.clock_offset_seconds
@@ -157,6 +168,8 @@ class Phone:
     async def _run_session(self):
         device = self._device
         device.start_session()
+        self._held_states = []
+        self._record_held_state()
         for _ in range(self._random.randint(1, 4)):
             await self._prepare_feed()
             tiles = device.get_next_tiles(4)
@@ -165,6 +178,7 @@ class Phone:
             for tile in tiles:
                 device.record_dwell(tile, self._random.choice([0, 0, 0, 1234, 7777]))
             await asyncio.sleep(0.3)
+        self._record_held_state()
         device.end_session()
         self._record_queue()
 

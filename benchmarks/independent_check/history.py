@@ -20,7 +20,10 @@ Install = namedtuple("Install", "client region request response updates groups p
 Display = namedtuple(
     "Display", "client lineage is_offline version is_reranked feature_space region revision detail_lag items"
 )
-Training = namedtuple("Training", "client time upload_id base_version payload")
+# What a device held during a session. `rules_key` is the digest and the revision of its rules.
+HeldState = namedtuple("HeldState", "model_version rules_key is_reranking_enabled")
+# `held_states` are those of the upload's session, in order.
+Training = namedtuple("Training", "client time upload_id base_version payload held_states")
 # A resume from old disks is like a restore, except that the uploads on surviving versions stay valid.
 Restore = namedtuple(
     "Restore", "backup_start backup_end backup_version loss_time epoch is_resume", defaults=[False]

@@ -148,11 +148,10 @@ def check_device_requests(evidence):
         (each.client, wire.get_pack_path(pack)) for each in evidence.syncs for pack in each.response.packs
     }
     rules = {(each.client, *(each.response.rules or wire.FeedRules())[:2]) for each in evidence.syncs}
-    counter_suffixes = {
-        (each.client, suffix)
+    rules_by_key = {
+        (each.client, *each.response.rules[:2]): each.response.rules
         for each in evidence.syncs
         if each.response.rules
-        for suffix in list_counter_suffixes(each.response.rules)
     }
     slate_counts = Counter(sync.client for sync in evidence.syncs)
     receipts = {(each.client, each.response[1]) for each in history.uploads if each.response}
@@ -173,10 +172,12 @@ def check_device_requests(evidence):
             is_explained &= request.slate_counter <= slate_counts[client]
         else:
             training = trainings.get(request.upload_id)
-            is_explained = training and training[3:] == (request.base_version, request.payload)
+            is_explained = training and training[3:5] == (request.base_version, request.payload)
             suffix = request.payload[1:]
             is_explained = is_explained and (
-                (client, suffix) in counter_suffixes if request.kind == wire.COUNTER else not suffix
+                suffix in list_counter_suffixes(training, rules_by_key, evidence.models)
+                if request.kind == wire.COUNTER
+                else not suffix
             )
         if not is_explained:
             yield f"{client} sent unexplained bytes to {path}"
