@@ -203,3 +203,51 @@ async def test_export_and_shuffled_stream_converge(tmp_path, seed):
         assert await shop.list_prices() == {
             key: str(price) for key, price in (expected | {"mug": 12}).items()
         }
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("import_version", [None, 4])
+@pytest.mark.parametrize("version", [5, 7])
+async def test_change_reaches_a_product_whose_skus_overtake_an_import(
+    tmp_path, is_prepared, import_version, version
+):
+    """The import moves S to the vest. Until it ends, both products have S."""
+    rows = "M,shirt,Shirt,25,true,1\nV,vest,Vest,40,true,1\n"
+    async with open_shop(tmp_path, HEADER + rows + "S,shirt,Shirt,20,true,1\n") as shop:
+        async with shop.run_import(HEADER + rows + "S,vest,Vest,21,true,1\n", is_prepared, import_version):
+            changes = [("vest", 6, {"skus": ["S", "V"]}), ("S", version, {"price": "9"})]
+            for name, source_version, fields in sorted(changes, key=lambda each: each[1]):
+                await shop.send_event(name, source_version, **fields)
+        assert await shop.list_prices() == {"shirt": "25", "vest": "9"}
+
+
+async def test_import_gives_the_pending_change_of_a_shared_sku_to_no_product(tmp_path):
+    content = "item_id,sku,title,price\nshirt,N/A,Shirt,20\nvest,N/A,Vest,40\n"
+    async with open_shop(tmp_path, content) as shop:
+        await shop.send_event("vest", 6, skus=["N/A"])
+        await shop.send_event("N/A", 7, price="9")
+        await shop.import_file(content, 4)
+        assert await shop.list_prices() == {"shirt": "20", "vest": "40"}
+
+
+@pytest.mark.parametrize("removal_version", [None, 3])
+async def test_returning_product_does_not_repeat_the_changes_of_its_former_sku(tmp_path, removal_version):
+    async with open_shop(tmp_path, format_rows(SIZES)) as shop:
+        await shop.send_event("vest", 2, title="Vest", price="40", skus=["V"])
+        await shop.send_event("vest", removal_version, is_removal=True)
+        await shop.send_event("shirt", skus=["V"], price="30")
+        await shop.send_event("V", 4, available=False)
+        await shop.import_file(format_rows({"V": 35}, "coat"))
+        await shop.send_event("vest", title="Vest", price="41", skus=["W"])
+        assert await shop.list_prices() == {"coat": "35", "vest": "41", "mug": "12"}
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+async def test_import_does_not_repeat_the_changes_of_an_item_with_versions(tmp_path, is_prepared):
+    rows = "S,shirt,Shirt,20,true,1\nM,shirt,Shirt,25,false,1\nmug,,Mug,{},true,9\n"
+    async with open_shop(tmp_path, HEADER + rows.format(11)) as shop:
+        await shop.send_event("shirt", 1, brand="Brand")
+        async with shop.run_import(HEADER + rows.format(12), is_prepared):
+            await shop.send_event("shirt", available=True)
+            await shop.send_event("S", is_removal=True)
+        assert await shop.list_prices() == {"mug": "12"}

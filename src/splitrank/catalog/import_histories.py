@@ -1,6 +1,7 @@
 """Where an import belongs among the changes of an item's history. See source_versions.py."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.rules import ChangeRules
+from splitrank.catalog.sku_changes import list_stated_skus
 from splitrank.catalog.source_versions import (
     AcceptedChange,
     FieldPath,
@@ -83,6 +85,24 @@ def split_changes(
     earlier = changes[:index] if source_version is None else ()
     later = (*_repeat_late_changes(item, earlier, import_number), *changes[index:])
     return earlier, [replace(each, uses_edit=True) for each in later]
+
+
+def list_later_skus(
+    history: History, import_number: int, source_version: int | None, rules: ChangeRules
+) -> set[str]:
+    """Return the SKUs that a product has got from the changes that follow an import.
+
+    Their former product has them until the import, so their own changes may have missed this one.
+    """
+    changes, older_count = history.changes, history.older_count
+    indexes = [
+        index for index, each in enumerate(changes) if follows_import(each, import_number, source_version)
+    ]
+    skus = {sku for index in indexes for sku in list_stated_skus(changes[index].upsert)}
+    with suppress(CatalogError):
+        if skus and (earlier := apply_upserts(history.base, changes, rules, older_count, indexes[0])):
+            skus.difference_update(earlier.skus)
+    return skus
 
 
 def apply_import(

@@ -4,7 +4,7 @@ Between them, the new items of all parts get their numbers. See journal/catalog-
 """
 
 import dataclasses
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
@@ -96,7 +96,7 @@ class ImportBase:
         """The lowest version of a change that the import does not hold."""
         return 0 if self.source_version is None else self.source_version + 1
 
-    def find_histories(self, item_ids: Collection[str], items: Sequence[CatalogItem] = ()) -> Histories:
+    def find_histories(self, item_ids: Collection[str], items: Iterable[CatalogItem] = ()) -> Histories:
         """Those of the SKUs of `items` hold the changes that have waited for their product."""
         names = {*item_ids, *(sku for item in items for sku in item.skus)} if self.history_tables else ()
         return dataclasses.replace(self.histories, entries=find_histories(self.history_tables, names))
@@ -132,7 +132,8 @@ class ImportBase:
         if self.tables:
             other_keys = np.setdiff1d(list_item_keys(self.tables, key_range), compute_item_keys(item_ids))
             stored = find_entries(self.tables, item_ids) | find_entries_by_keys(self.tables, other_keys)
-        histories = self.find_histories([*item_ids, *stored], imported.items)
+        stored_items = (entry.item for entry in stored.values() if entry.item)
+        histories = self.find_histories([*item_ids, *stored], chain(imported.items, stored_items))
         differences = self.resolve_items(imported, StoredItems(stored, histories), self.rules)
         entries = differences.removals + differences.updates
         added = sorted(differences.added_items, key=compute_numbering_key)

@@ -34,7 +34,7 @@ from splitrank.catalog.source import (
     find_skus,
     select_entries,
 )
-from splitrank.catalog.source_versions import Operation, replay_changes
+from splitrank.catalog.source_versions import History, Operation, replay_changes
 from splitrank.catalog.stored_items import StoredItems
 
 
@@ -139,7 +139,10 @@ class PreparedImport:
         `skus` are the names with a history that the import makes SKUs.
         """
         base, imported = self.base, self.source.find_items(item_ids)
-        histories = base.find_histories([*item_ids, *skus], imported.items)
+        current_items = [
+            each.item for each in select_entries(item_ids, replay.current, {}).values() if each.item
+        ]
+        histories = base.find_histories([*item_ids, *skus], [*imported.items, *current_items])
         histories = dataclasses.replace(histories, entries=ChainMap(dict(later.histories), histories.entries))
         self._mark_later_changes(histories, skus)
         file_items = {each.item_id: each for each in imported.items}
@@ -149,13 +152,21 @@ class PreparedImport:
             with suppress(CatalogError):  # The changes and the file's fields are invalid together.
                 differences, current_item = base.resolve_items(part, stored, rules), replay.items[item_id]
                 item = next((entry.item for entry in differences.list_entries(0)), current_item)
-                if item_id in operations:
+                history = histories.get_history(item_id)
+                if len(operations.get(item_id, ())) > self._count_journaled_changes(history):
                     item = replay_operations(item, operations[item_id], current_item, rules)
-                    history = histories.get_history(item_id)
                     _, changes = split_changes(current_item, history, base.number, base.source_version)
                     item = replay_changes(item, changes, rules)
                 replay.items[item_id] = item
                 replay.histories.update(differences.histories)
+
+    def _count_journaled_changes(self, history: History) -> int:
+        """Count those that `history` has too, and applies after the import. Twice may have another result."""
+        number, version = self.base.number, self.base.source_version
+        return sum(
+            each.is_unversioned and each.import_count >= number and follows_import(each, number, version)
+            for each in history.changes
+        )
 
     def _mark_later_changes(self, histories: Histories, skus: Collection[str]) -> None:
         """Offer them to the products of `skus`, even if they found an item of that name."""

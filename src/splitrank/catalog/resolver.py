@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitrank.catalog.histories import HistoryEntry, encode_history
 from splitrank.catalog.identifiers import normalize_sku
-from splitrank.catalog.import_histories import apply_import, follows_import
+from splitrank.catalog.import_histories import apply_import, follows_import, list_later_skus
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.sku_changes import (
@@ -111,6 +111,8 @@ class Resolver:
         new_skus = {*skus}.difference(old_skus) if skus != old_skus else set()
         if outcome.is_outdated and stated_skus:  # The product may have had them for longer than was known.
             new_skus = {*skus}
+        elif self._import_number is not None and history.changes:
+            new_skus |= list_later_skus(history, self._import_number, operation.source_version, self.rules)
         if new_skus and (adoptions := self._adopt_changes(new_skus, operation)):
             outcome = self._apply_with_adoptions(old, history, operation, adoptions)
         self._store_outcome(item_id, history, outcome)
@@ -330,11 +332,12 @@ class Resolver:
             return change.is_pending or (change.is_redirected and 0 < version <= change.source_version)
 
         history = self._get_history(sku)
-        if version > history.min_version and (version, former_id) not in history.releases:
+        is_new = (version, former_id) not in history.releases
+        if is_new and version > history.min_version:
             self._set_history(sku, record_release(history, former_id, version))
         if not history.changes:
             return
-        if product := self._find_product(sku):
+        if is_new and (product := self._find_product(sku)):
             self._cancel_awaiting_changes(product.item_id, sku)
             self._adopt_into(product.item_id, self._take_changes(sku, product.item_id, is_later))
         self._adopt_into(former_id, self._take_changes(sku, former_id, is_earlier))

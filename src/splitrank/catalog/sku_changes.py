@@ -69,12 +69,12 @@ def mark_redirections(history: History, is_selected: Callable[[AcceptedChange], 
 
 
 def find_release_versions(history: History, skus: Collection[str]) -> dict[str, int]:
-    """Return the version at which the product of `history` has lost each of `skus`, if that is known."""
+    """Return the version at which the product of `history` has lost each of `skus`. 0 is unknown."""
     versions: dict[str, int] = {}
     for change in history.changes:
         stated_skus = {*list_stated_skus(change.upsert)}
         if not change.patch or change.patch.values.get("skus"):
-            versions = dict.fromkeys(skus, change.source_version) | versions
+            versions = dict.fromkeys(skus, 0 if change.is_unversioned else change.source_version) | versions
         for sku in stated_skus.intersection(versions):
             del versions[sku]
     return versions
