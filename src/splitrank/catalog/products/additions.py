@@ -121,7 +121,9 @@ class Template:
         if not has_price_column(row) and self._has_equal_prices:
             return self._copy_prices(variant)
         if not has_price_column(row):
-            variant = replace(variant, unlisted_by=(Unlisting.NO_PRICE.value,))
+            # As in `reset_variant`, this price only shows that the product has prices.
+            price = next((each.price for each in self._sold if each.price), "")
+            variant = replace(variant, price=price, unlisted_by=(Unlisting.NO_PRICE.value,))
         # A regional price of variants with one default price may be that price's conversion.
         default_price = float(row.values.get("price") or 0)
         if row.row_regions or not (len(self._default_prices) > 1 or default_price in self._default_prices):

@@ -47,7 +47,8 @@ def apply_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Applied
         else:
             base = replace(stored[index], is_placeholder=False) if names else stored[index]
             if is_whole:  # It lists the variant, unless that still lacks a price.
-                is_waiting = Unlisting.NO_PRICE in base.unlisted_by and not has_price_column(row)
+                states_price = "price" in row.values if base.price else has_price_column(row)
+                is_waiting = Unlisting.NO_PRICE in base.unlisted_by and not states_price
                 base = replace(base, unlisted_by=(Unlisting.NO_PRICE.value,) if is_waiting else ())
         if row.is_removal and patch.is_named_by_sku:
             unlisted_by = tuple(sorted({*base.unlisted_by, Unlisting.REMOVAL.value}))
