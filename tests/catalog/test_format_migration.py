@@ -120,3 +120,12 @@ def test_changes_during_a_rolling_upgrade_give_the_tiles_of_format_7(tmp_path):
                 items[has_format_7] = rules.apply_upsert(item, patch)
             assert not items[False].needs_format_7
             assert list_prices(catalog, items[False]) == list_prices(catalog, items[True]), seed
+
+
+async def test_hiding_a_product_with_a_sku_and_offers_needs_format_6(tmp_path):
+    records = msgspec.msgpack.decode(Path(__file__).with_name("records-0.2.0.msgpack").read_bytes())
+    async with open_catalog(tmp_path) as catalog:
+        await catalog.store.commit(expected={}, puts=records)
+        await catalog.writer.apply_changes([ItemPatch("item-2", {"skus": ("a",), "available": False})], [])
+        assert (await catalog.store.get_value(HEAD_KEY))[0] == 6
+        assert "item-2" not in await catalog.get_served_items(region="DE")
