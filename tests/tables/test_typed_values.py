@@ -261,3 +261,15 @@ def test_check_refuses_what_an_import_refuses(text, cause):
     command = [sys.executable, "-m", "splitrank", "catalog", "check", "-"]
     result = subprocess.run(command, input=text, capture_output=True, text=True, check=False)
     assert (result.returncode, cause in " ".join(result.stderr.split())) == (1, True), result.stderr
+
+
+def test_rounding_residue_of_a_zero_is_no_sale(write_json_lines):
+    path = write_json_lines({"id": "a", "title": "A", "price": 19.99, "sale_price": 1.7763568394002505e-15})
+    assert [(item.price, item.sale_price) for item in read_items(path)] == [("19.99", "")]
+
+
+def test_warning_quotes_a_number_as_the_file_has_it(write_json_lines):
+    path = write_json_lines({"id": "a", "title": "A", "price": -1.5, "stock": 0, "units_sold": 12.5})
+    price_warning, count_warning = read_catalog(path).list_warnings(is_partial=False)
+    assert "'-1.5' on line 1" in price_warning
+    assert "'12.5' on line 1" in count_warning

@@ -65,7 +65,8 @@ def read_json_lines(read_lines: Callable[[], Iterable[str]]) -> Table:
             cells, has_value = [ABSENT_CELL if use.marks_absent_cells else ""] * len(header), False
             for name, value in pairs:
                 has_value = has_value or value not in (None, "", [])
-                if formatter := formatters.get(name):
+                # PHP writes an empty object as an empty list, which therefore clears only a field.
+                if (formatter := formatters.get(name)) and (value != [] or formatter[0] in use.exact_indexes):
                     cells[formatter[0]] = value if type(value) is str else formatter[1](value)
                 for index in map(indexes.__getitem__, children[name]) if value is None else ():
                     cells[index] = cells[index] or ""

@@ -142,7 +142,7 @@ def _split_currency(text: str) -> tuple[str, Currencies]:
     normalized = unicodedata.normalize("NFKC", text).replace("\N{RIGHT SINGLE QUOTATION MARK}", "'").strip()
     if _SCIENTIFIC_NOTATION.fullmatch(normalized):  # Padded, so that its point is never ambiguous.
         return f"{Decimal(normalized):.{_MAX_FRACTION_DIGITS + 1}f}", frozenset()
-    match = _PRICE.fullmatch(normalized) if len(normalized) <= _MAX_PRICE_CHARACTERS else None
+    match = _PRICE.fullmatch(normalized) if len(unmark_number(normalized)) <= _MAX_PRICE_CHARACTERS else None
     candidates = [find_currencies(word) for word in f"{match[1]} {match[3]}".split()] if match else []
     currencies = frozenset.intersection(*candidates) if candidates else frozenset()
     if not match or (candidates and not currencies):

@@ -6,6 +6,7 @@ from operator import attrgetter
 
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.listings import Listing
+from splitrank.tables.prices import unmark_number
 
 _FIELDS = ("title", "category", "brand", "image", "url", "sales_rank", "vector", "attributes")
 _REGIONAL = "A region has only its own prices and availability, so these values of regional rows were ignored"
@@ -33,7 +34,7 @@ class DroppedValues:
                     self._add_value(listing, field, value)
 
     def add_invalid_count(self, field: str, line_number: int, text: str) -> None:
-        self._count_value((_INVALID_COUNT, field), line_number, text)
+        self._count_value((_INVALID_COUNT, field), line_number, unmark_number(text))
 
     def _add_value(self, listing: Listing, field: str, value: object) -> None:
         self._count_value((_REGIONAL if listing.region else _VARIANT, field), listing.line_number, value)

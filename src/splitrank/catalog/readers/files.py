@@ -331,7 +331,7 @@ def _plan_table(path: Path, options: CatalogOptions, table: Table) -> TablePlan:
     column_names = {**TABLE_READERS[catalog_format][0], **path_columns}
     indexes = find_catalog_columns(table, catalog_format, column_names, overrides)
     is_update = options.stored_parent_ids is not None
-    object_paths = find_object_columns(table)
+    object_paths = find_object_columns(table, indexes.values())
     plan = TablePlan(
         path=path,
         options=options,

@@ -26,6 +26,7 @@ from splitrank.tables.prices import (
     is_unknown_price,
     may_have_ambiguous_price,
     parse_currency_prices,
+    unmark_number,
 )
 
 _Priced = TypeVar("_Priced", CatalogItem, Offer)
@@ -146,7 +147,7 @@ class PriceTable:
         )
         for key, line in merged_lines[False].items():
             if not (prices[key].number or is_unknown_price(key[0])):
-                self.invalid_lines.setdefault(key[0], line)
+                self.invalid_lines.setdefault(unmark_number(key[0]), line)
         by_text: dict[Currencies, dict[str, Price]] = defaultdict(dict)
         for (text, currencies), price in prices.items():
             by_text[currencies][text] = price

@@ -1,26 +1,32 @@
 """JSON Lines, and Parquet with maps: records omit keys, so the columns are the keys that occur."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import suppress
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.validation import clean_regions
-from splitrank.tables.delimited import ABSENT_CELL, Table
+from splitrank.tables.delimited import ABSENT_CELL, ColumnType, Table
 
 _OBJECT_NAME = re.compile(r"attributes|offers|offers\.([^.]+)", re.IGNORECASE)
 _OFFER_FIELDS = ("price", "currency", "sale_price", "available", "expiration_date")
 _SALE_FIELDS = ("sale_price", "sale_start", "sale_end")
 
 
-def find_object_columns(table: Table) -> dict[int, str]:
+def find_object_columns(table: Table, used_indexes: Collection[int]) -> dict[int, str]:
     """Return the path of each column in which null clears all attributes, all offers or a region's offer."""
-    names = enumerate(table.header if table.sparse_prefixes else ())
-    return {
-        index: f"offers.{clean_regions((match[1],))[0]}" if match[1] else match[0].lower()
-        for index, name in names
-        if (match := _OBJECT_NAME.fullmatch(name.strip()))
-    }
+    paths = {}
+    for index, (name, column_type) in enumerate(zip(table.header, table.types, strict=True)):
+        if (
+            column_type not in (ColumnType.TEXT, ColumnType.RECORDS)
+            and index not in used_indexes
+            and f"{name}.".startswith(table.sparse_prefixes)
+            and (match := _OBJECT_NAME.fullmatch(name.strip()))
+        ):
+            with suppress(CatalogError):  # A key such as `offers.priceValidUntil` is no region.
+                paths[index] = f"offers.{clean_regions((match[1],))[0]}" if match[1] else match[0].lower()
+    return paths
 
 
 def list_omitted_fields(
@@ -60,6 +66,9 @@ def record_row_fields(
                 if not (cells[index] or cells[index] is ABSENT_CELL)
             ]
             for path in sorted(null_paths, reverse=True):
+                # Another key, such as `rating`, may state a value within the null object.
+                if any(cells[index] for field, index in indexes.items() if field.startswith(f"{path}.")):
+                    continue
                 cleared_fields = {f"{path}.{name}" for name in _OFFER_FIELDS} if "." in path else {path}
                 fields = (
                     frozenset(each for each in fields if not each.startswith(f"{path}.")) | cleared_fields
