@@ -60,6 +60,21 @@ async def test_rows_of_variants_are_merged_by_score(tmp_path):
         assert view.get_related_items(np.uint32([1]))[0, :3].tolist() == [2, 4, 3]
 
 
+@pytest.mark.parametrize(
+    ("header", "item_number", "expected"),
+    [("item_id,related_item_id", 3, 2), ("sku,related_sku", 4, 1), ("item_id,related_sku", 3, 1)],
+)
+async def test_each_column_of_related_items_may_name_skus(tmp_path, header, item_number, expected):
+    """The SKU of item 1 is the `item_id` of item 2, and that of item 4 is the `item_id` of item 3."""
+    (path := tmp_path / "related.csv").write_text(f"{header}\nitem-3,item-2\n")
+    async with open_catalog(tmp_path, [create_item(index, title="") for index in range(9)]) as catalog:
+        patches = [ItemPatch("item-1", {"skus": ("item-2",)}), ItemPatch("item-4", {"skus": ("item-3",)})]
+        await catalog.writer.apply_changes(patches, [])
+        await catalog.writer.import_related_items(read_related_items(path, TableOptions()))
+        _, view = await catalog.writer.load_view()
+        assert view.get_related_items(np.uint32([item_number]))[0, 0] == expected
+
+
 async def test_a_whole_log_after_a_sample_reorders_related_items_but_a_similar_log_does_not(tmp_path):
     async with open_catalog(tmp_path, [create_item(index, title="") for index in range(9)]) as catalog:
         for targets, expected in (("223", [2, 3]), ("2333", [2, 3]), ("222233333", [3, 2])):

@@ -433,3 +433,19 @@ def test_sku_outranks_an_item_number_that_counts_lines(write_file, numbers, opti
 def test_parent_without_leading_zeros_names_its_order(write_file, other_id, expected):
     path = write_file(f"order_id,parent_id,sku,total\n0001,,hat,50\n{other_id},,cap,50\n0003,1,,-50\n")
     assert list_purchased_items(path) == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [("item_id", False), ("Product ID", False), ("SKU", True), ("Artikelnummer", True), ("variant_id", True)],
+)
+def test_name_of_the_item_column_tells_whether_it_has_skus(write_file, name, expected):
+    path = write_file(f"order_id,{name}\n1,101\n")
+    assert read_purchases(path, OrderOptions(columns={"item_id": name})).names_skus is expected
+
+
+def test_refunded_quantity_without_the_ordered_one_voids_no_purchase(write_file):
+    path = write_file("order_id,sku,qty_ordered,qty_refunded\n1,hat,3,1\n1,cap,1,0\n")
+    with pytest.raises(TableError, match="'qty_refunded' may hold"):
+        list_purchased_items(path)
+    assert list_purchased_items(path, columns={"quantity": "qty_ordered"}) == ["hat", "cap"]

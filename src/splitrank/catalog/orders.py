@@ -161,10 +161,13 @@ def index_related_items(
         for index, text in enumerate(others)
         for other_id in ([text] if text in stored else _LIST_ELEMENT.findall(text))
     ]
-    numbers_by_id = _find_numbers(stored, [*related_items, *(other_id for _, _, other_id in pairs)])
+    names = [*related_items, *(other_id for _, _, other_id in pairs)]
+    flags = related_items.names_skus if isinstance(related_items, RelatedTable) else (False, False)
+    numbers_by_flag = {flag: _find_numbers(stored, names, names_skus=flag) for flag in set(flags)}
+    numbers_by_id, other_numbers_by_id = (numbers_by_flag[flag] for flag in flags)
     rows: dict[int, dict[int, None]] = {}  # The rows of a product's variants are merged, best first.
     for _, item_id, other_id in sorted(pairs, key=lambda pair: pair[0]):
-        number, other = numbers_by_id[item_id], numbers_by_id[other_id]
+        number, other = numbers_by_id[item_id], other_numbers_by_id[other_id]
         if number is not None and other is not None and other != number:
             rows.setdefault(number, {})[other + 1] = None
     padded_rows = [[*row, *[0] * MAX_RELATED_COUNT][:MAX_RELATED_COUNT] for row in rows.values()]

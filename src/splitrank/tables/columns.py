@@ -1,5 +1,6 @@
 """Mapping a table's columns to the fields of a format."""
 
+import re
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from operator import itemgetter
 
@@ -11,6 +12,8 @@ ColumnNames = Mapping[str, tuple[str, ...]]  # The recognized column names of ea
 _LIST_FIELDS = frozenset({"regions", "region", "vector"})
 # In the text of these fields, a point may separate thousands.
 _AMOUNT_SUFFIXES = ("price", "revenue", "refund", "sales_rank", "units_sold")
+# With WooCommerce's translations of SKU.
+_SKU_NAME = re.compile(r"sku|variant|variation|^(artikelnummer|ugs|cod|артикул)$")
 _ROW_LIST_NAMES = frozenset({"variants", "variations", "offers", "items", "lineitems", "lines", "products"})
 
 
@@ -53,6 +56,11 @@ def _check_lists(table: Table, indexes: Mapping[str, int], option_name: str) -> 
                 f"the column {table.header[index][:60]!r} holds lists, but {field} is one value; pass"
                 f" {option_name} {field}=NAME for another column, or {option_name} {field}= to ignore it"
             )
+
+
+def is_sku_column(normalized_name: str) -> bool:
+    """Whether a column of item identifiers has SKUs, which may equal the `item_id` of other products."""
+    return bool(_SKU_NAME.search(normalized_name))
 
 
 def declare_fields(

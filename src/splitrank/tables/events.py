@@ -156,7 +156,7 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
         dwells_ms=dwells,
         times=times,
         item_ids=list(item_indexes),
-        names_skus=fields.names_skus,
+        names_skus=fields.has_skus("item_id"),
         session_ids=session_lines.keys(),
         ignored_counts=ignored_counts,
     )

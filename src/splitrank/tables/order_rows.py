@@ -288,7 +288,8 @@ def read_refunded_quantities(table: StoredTable) -> tuple[list[int], dict[int, f
     indexes = [
         index
         for index in table.list_unused_indexes()
-        if _REFUNDED_QUANTITY_NAME.fullmatch(table.normalized_header[index])
+        # Without the ordered quantity, a refund of 1 may be partial.
+        if "quantity" in table.indexes and _REFUNDED_QUANTITY_NAME.fullmatch(table.normalized_header[index])
     ]
 
     def convert_row(line_number: int, row: Row) -> tuple[int, float] | None:

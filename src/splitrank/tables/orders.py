@@ -108,7 +108,7 @@ def read_purchases(path: Path, options: OrderOptions) -> ItemRows:
     return ItemRows(
         read_rows=purchases.__iter__,
         occasion_digest=compute_names_digest(_list_occasions(table, sales)),
-        names_skus=fields.names_skus,
+        names_skus=fields.has_skus("item_id"),
     )
 
 

@@ -32,6 +32,7 @@ class RelatedTable(dict[str, list[str]]):
     def __init__(self) -> None:
         super().__init__()
         self.sort_keys: dict[str, list[tuple[float, ...]]] = {}
+        self.names_skus = (False, False)  # As in ItemRows, for the items and for their related items.
 
 
 def read_related_items(path: Path, options: TableOptions) -> RelatedTable:
@@ -49,6 +50,7 @@ def read_related_items(path: Path, options: TableOptions) -> RelatedTable:
 
     with open_fields(path, _COLUMNS, [["item_id"], ["related_item_id"]], options) as fields:
         table = StoredTable(fields, options)
+        related_items.names_skus = fields.has_skus("item_id"), fields.has_skus("related_item_id")
         parse_rank, parse_score = (
             _create_number_parser(table, field, fields.table.separator) for field in ("rank", "score")
         )

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from splitrank.protocol.digests import compute_digest, normalize_text
-from splitrank.tables.columns import ColumnNames, Row, declare_fields, find_columns
+from splitrank.tables.columns import ColumnNames, Row, declare_fields, find_columns, is_sku_column
 from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name
 from splitrank.tables.files import open_table
 
@@ -45,9 +45,8 @@ class FieldTable:
                 raise TableError(f"line {line_number}: a file has at most {MAX_LINE_COUNT} lines")
             yield line_number, cells
 
-    @property
-    def names_skus(self) -> bool:
-        return "sku" in self.table.normalized_header[self.indexes["item_id"]]
+    def has_skus(self, field: str) -> bool:
+        return is_sku_column(self.table.normalized_header[self.indexes[field]])
 
 
 @dataclass(frozen=True, kw_only=True)

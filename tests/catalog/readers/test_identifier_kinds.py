@@ -34,8 +34,9 @@ def catalog(tmp_path):
         f"{HEADER}simple,11,Hat,1,visible,1,40\n",
         f"{HEADER}simple,11,Hat,0,visible,1,40\n",
         f"ID,{HEADER},simple,11,Hat,1,visible,1,40\n",
+        "Artikelnummer,Angebotspreis\n11,35\n",
     ],
-    ids=["price", "stock", "parent", "whole row", "unpublishing", "empty ID"],
+    ids=["price", "stock", "parent", "whole row", "unpublishing", "empty ID", "German"],
 )
 def test_sku_that_equals_the_id_of_another_product_is_refused(catalog, imported, update):
     catalog.import_file(imported)
@@ -117,3 +118,9 @@ def test_simple_product_does_not_take_the_variations_of_its_sku(catalog):
         PARENT_HEADER + "1,variable,HAT,Hat,1,,\n2,variation,S,S,1,20,HAT\n3,simple,HAT,Hut,1,30,\n"
     )
     assert catalog.list_prices() == {"1": "20", "3": "30"}
+
+
+def test_article_number_that_identified_the_import_updates_its_product(catalog):
+    catalog.import_file(PLAIN.replace("id,sku", "Artikelnummer,variant_id"))
+    catalog.update_file("Artikelnummer,price\n11,45\n")
+    assert catalog.list_prices() == {"10": "40", "11": "45"}

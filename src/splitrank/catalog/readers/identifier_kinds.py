@@ -9,6 +9,7 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.files import CatalogFile
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat
 from splitrank.catalog.readers.summaries import get_group_column, get_id_column
+from splitrank.tables.columns import is_sku_column
 
 
 class FindItems(Protocol):
@@ -79,7 +80,8 @@ def check_identifier_kinds(catalog: CatalogFile, find_items: FindItems, layout: 
         get_id_column(catalog.columns),
         get_group_column(catalog.format, catalog.columns),
     )
-    names_skus, stores_skus = "sku" in id_column or bool(catalog.sku_ids), "sku" in layout.id_column
+    names_skus = (is_sku_column(id_column) and id_column != layout.id_column) or bool(catalog.sku_ids)
+    stores_skus = "sku" in layout.id_column
     names_offers = (
         catalog.format == CatalogFormat.CSV
         and id_column == layout.id_column
