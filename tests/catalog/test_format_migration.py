@@ -37,19 +37,27 @@ async def test_catalog_of_0_1_0_keeps_its_revision_numbers_tags_and_vectors(tmp_
         assert len(released["served"]) == 2 and "item-2" not in await catalog.get_served_items()
 
 
-@pytest.mark.parametrize("values", [{"expiration_date": 1}, {"skus": ("a",), "available": False}, None])
-async def test_catalog_of_0_2_0_keeps_its_format_until_it_needs_the_next(tmp_path, values):
+@pytest.mark.parametrize(
+    ("values", "expected_format"),
+    [
+        ({"expiration_date": 1}, 5),
+        ({"skus": ("a",), "available": False, "offers": None}, 5),
+        ({"skus": ("a",), "available": False}, 6),
+        (None, 6),
+    ],
+)
+async def test_catalog_of_0_2_0_keeps_its_format_until_it_needs_the_next(tmp_path, values, expected_format):
     """records-0.2.0.msgpack holds 12 items with German offers, after the removal of item-0."""
     records = msgspec.msgpack.decode(Path(__file__).with_name("records-0.2.0.msgpack").read_bytes())
     async with open_catalog(tmp_path) as catalog:
         await catalog.store.commit(expected={}, puts=records)
-        await catalog.writer.apply_changes([ItemPatch(f"item-{each}", {"offers": None}) for each in "12"], [])
+        await catalog.writer.apply_changes([ItemPatch("item-1", {"offers": None})], [])
         assert (await catalog.store.get_value(HEAD_KEY))[0] == 4
         if values:
             await catalog.writer.apply_changes([ItemPatch("item-2", values)], [])
         else:
             await catalog.writer.set_recalls(["item-2"], is_recalled=True)
-        assert (await catalog.store.get_value(HEAD_KEY))[0] == (5 if values else 6)
+        assert (await catalog.store.get_value(HEAD_KEY))[0] == expected_format
         served = await catalog.get_served_items(region="DE")
     expected = {"item-1": "11.00"} | {f"item-{index}": "9.00" for index in range(3, 12)}
     assert {item_id: item.offer.price for item_id, item in served.items()} == expected
