@@ -6,4 +6,6 @@ A [model-based test](review-catalog-writer.md) found it in the [new resolver](ca
 
 **Fix.** Only a new release hands changes over, and one without a version has none.
 
-**Test.** `test_returning_product_does_not_repeat_the_changes_of_its_former_sku` in `tests/catalog/test_import_precedence.py`.
+**A second case.** A change by SKU during an import that moves the SKU stayed in the former product's history, and applied there when the SKU returned. The import now ends that wait.
+
+**Test.** `test_sku_that_returns_after_an_import_does_not_repeat_its_change` and `test_returning_product_does_not_repeat_the_changes_of_its_former_sku` in `tests/catalog/test_import_precedence.py`.

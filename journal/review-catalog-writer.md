@@ -41,7 +41,8 @@ Where the manual leaves a new variant's value open, the model accepts each readi
 |---|--:|---|
 | Before the fixes, of one to three rounds | 1,269 | [A tile without a price](bug-waiting-variant-shown-without-price.md), [a lost change](bug-skus-overtake-import.md), and two [repeated](bug-import-repeats-changes.md) [ones](bug-returning-product-repeats-sku-changes.md). Each then repeated on a node |
 | After them, of three or five rounds | 1,019 | Two differed, both through errors of the model |
-| The final model, of four rounds | 244 | One differed: a SKU that an import moves away gets its concurrent change again when it returns (`tests/open_bugs/test_returning_sku_repeats_change.py`) |
+| The final model, of four rounds | 244 | One differed: [a returning SKU](bug-returning-product-repeats-sku-changes.md), since fixed |
+| After that fix | 45 | All agreed |
 | Stores that 0.5.0 wrote, half of them compacted | 101 | The same tiles when opened. Three further histories differed: two by the documented refusal of a regrouping update, and one probably by a hidden product that the model did not know |
 | Three etcd nodes with the commands, the admin API and devices: 0.5.0, a rolling upgrade, then 17 kills | 10 | All agreed, and each upgrade kept the tiles |
 

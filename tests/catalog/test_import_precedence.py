@@ -251,3 +251,15 @@ async def test_import_does_not_repeat_the_changes_of_an_item_with_versions(tmp_p
             await shop.send_event("shirt", available=True)
             await shop.send_event("S", is_removal=True)
         assert await shop.list_prices() == {"mug": "12"}
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+async def test_sku_that_returns_after_an_import_does_not_repeat_its_change(tmp_path, is_prepared):
+    content = HEADER + "S,{},Top,20,true,1\nM,shirt,Top,25,true,1\nV,vest,Top,40,true,1\n"
+    async with open_shop(tmp_path, content.format("shirt")) as shop:
+        async with shop.run_import(content.format("vest"), is_prepared):
+            await shop.send_event("S", 1, price="9")
+        assert await shop.list_prices() == {"shirt": "25", "vest": "9"}
+        await shop.send_event("vest", skus=["V"])
+        await shop.send_event("shirt", skus=["M", "S"])
+        assert await shop.list_prices() == {"shirt": "25", "vest": "40"}

@@ -124,6 +124,9 @@ def apply_import(
         new_item = item if later and item else complete_item(imported, rules)
     is_repetition = earlier and earlier[-1].is_unversioned and earlier[-1].upsert == change.upsert
     if later:
+        # The changes of a SKU that the import takes away go to its new product, and must not await it here.
+        lost_skus = {*(item.skus if item else ())}.difference(new_item.skus if new_item else ())
+        later = [replace(each, awaits_sku=False) if each.named_sku in lost_skus else each for each in later]
         changes = (*(preceding if earlier else ()), *later)
         new_history = replace(history, changes=changes, recent_count=len(later), base=imported)
         new_history = drop_overwritten_changes(new_history)
