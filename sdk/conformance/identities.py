@@ -155,6 +155,16 @@ SCENARIOS = {
             ["refresh_tiles"],
         ],
     ),
+    "identifier of a sold-out item": Scenario(
+        [Row("hat", "-11"), Row("11", category=SOAP, is_available=False), Row("soap", category=SOAP)],
+        [
+            ["get_similar_tiles", "11", 10],
+            ["hide_item", "11"],
+            _LIST_FEED,
+            ["unhide_item", "hat"],
+            _rank_in_order("11", "hat"),
+        ],
+    ),
     "marks": Scenario(
         [Row("mug"), Row("x\ufeffy"), Row("7")],
         [

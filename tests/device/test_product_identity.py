@@ -37,6 +37,7 @@ EXPECTED_RESULTS = {
     "shared identifier code": [{"b2c-zb", "b2c-zc"}, {"b2c-yc"}],
     "old rows": [*[{"x", "y", "z", "mug"}] * 2, {"mug"}],
     "old row of a related item": [["lamp-900", "mug"]] * 2,
+    "identifier of a sold-out item": [["soap"], {"hat", "soap"}, ["hat", "11"]],
     "marks": [{"mug", "7"}],
     "hidden outside the library": [["lamp-900"], ["mug", "lamp-900-M", "lamp-900"], ["lamp-900"]],
     "campaign periods": [[*LAMPS[:2], *LAMPS[3:5]], {*LAMPS[5:7], "mug"}],
@@ -156,3 +157,24 @@ def test_library_of_an_earlier_sdk_resolves_skus_offline(monkeypatch, text_count
     assert [tile.category for tile in phone.device.get_similar_tiles("5-M")] == ["Shop > Category 5"] * 10
     phone.device.hide_item("7-M")
     assert phone.device.rank_items(["item-7", "item-8"], order_weight=100) == ["item-8", "item-7"]
+
+
+def test_identifier_that_was_hidden_before_its_item_arrived_precedes_a_sku():
+    catalog = LocalCatalog([create_item(0, skus=("item-1",))])
+    catalog.apply_changes([create_item(1)])
+    phone = CatalogPhone(catalog)
+    phone.device.hide_item("item-1")
+    phone.open_feed()
+    assert list_ids(phone.device.get_next_tiles(9)) == ["item-0"]
+
+
+@pytest.mark.parametrize("is_one_change", [False, True])
+def test_sku_that_was_a_removed_identifier_names_its_new_product(is_one_change):
+    phone = open_phone(catalog := LocalCatalog(create_items(3)))
+    if not is_one_change:
+        catalog.apply_changes([], ["item-0", "item-1"])
+    catalog.apply_changes([create_item(3, skus=("item-0", "item-1"))], ["item-0", "item-1"] * is_one_change)
+    phone.sync_again()
+    assert sorted(list_ids(phone.device.get_next_tiles(9))) == ["item-2", "item-3"]
+    phone.device.record_order("item-1")
+    assert list_ids(phone.device.open_surface("all").get_next_tiles(9)) == ["item-2"]

@@ -47,3 +47,15 @@ def test_unchanged_tile_outside_the_library_survives_9000_price_changes():
     catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.01"}) for index in range(1100, 10_100)])
     phone.sync_again()
     assert phone.device.refresh_tile(tile)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a removal rewrites no other item's SKUs"
+)
+def test_sku_names_its_product_once_the_item_with_that_identifier_is_removed():
+    catalog = LocalCatalog(create_items(2))
+    catalog.apply_changes([create_item(2, skus=("item-0",))])
+    catalog.apply_changes([], ["item-0"])
+    phone = open_phone(catalog)
+    phone.device.record_order("item-0")
+    assert list_next_ids(phone) == ["item-1"]

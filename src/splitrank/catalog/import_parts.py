@@ -43,7 +43,7 @@ from splitrank.catalog.source import (
     list_item_keys,
 )
 from splitrank.catalog.stored_items import StoredItems
-from splitrank.catalog.view import KEYS, CatalogView
+from splitrank.catalog.view import KEY_DTYPE, KEYS, CatalogView
 from splitrank.runtime.workers import Workers
 
 _MIN_SAMPLE_SIZE = 50_000
@@ -214,7 +214,7 @@ def encode_parts(
     segments = list(map(select_input_tables, view.segments))
     if len(parts) > 1 and any(len(part.sku_keys) for part in parts):  # A SKU may be another part's `item_id`.
         keys = np.concatenate([part.added_keys for part in parts])
-        segments.append(assign_revision({KEYS: create_table(keys, None)}, 1))
+        segments.append(assign_revision({KEYS: create_table(keys, np.zeros(len(keys), KEY_DTYPE))}, 1))
     tasks = zip((part.changes for part in parts), _assign_numbers(parts, first_number), strict=True)
     deltas = [*workers.map_tasks(_encode_part, _Context(head, segments, encoders), tasks)]
     workers.stop_processes()

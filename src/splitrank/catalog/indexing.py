@@ -23,7 +23,7 @@ from splitrank.catalog.price_schedules import (
     select_regions,
 )
 from splitrank.catalog.related_items import find_sequence_items
-from splitrank.catalog.returning_items import find_previous_numbers, index_removals
+from splitrank.catalog.returning_items import find_previous_numbers, index_removals, match_stored_keys
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
 from splitrank.catalog.shop_vectors import index_sketches
 from splitrank.catalog.sku_codes import SKU_CODES, read_displays
@@ -49,7 +49,6 @@ from splitrank.catalog.view import (
     PRICES,
     PRIORS,
     REMOVALS,
-    REVISION_DTYPE,
     SCHEDULES,
     SINGLE_KEY,
     VECTOR_DTYPE,
@@ -103,14 +102,13 @@ def get_display_fields(item: CatalogItem, item_ids: Container[str] = ()) -> Disp
 
 
 def find_item_ids(view: CatalogView, entries: Iterable[SourceEntry]) -> set[str]:
-    """Return the identifiers of `entries`, and those of their SKUs that identify an item of `view`."""
-    items = _split_entries(entries)[1]
+    """Return the identifiers of `entries`, and those of their SKUs that identify an item that they keep."""
+    items = _split_entries(entries := list(entries))[1]
     if not (skus := [sku for item in items for sku in item.skus]):
         return set()
-    is_stored = np.zeros(len(skus), np.bool_)
-    if (chain := view.get_chain(KEYS)).tables:
-        is_stored = chain.get_rows(compute_item_keys(skus), REVISION_DTYPE)["revision"] > 0
-    return {item.item_id for item in items}.union(compress(skus, is_stored.tolist()))
+    stored_ids = set(compress(skus, match_stored_keys(view, compute_item_keys(skus)).tolist()))
+    removed_ids = {entry.item_id for entry in entries if entry.item is None}
+    return {item.item_id for item in items} | (stored_ids - removed_ids)
 
 
 def list_changes(stored: Mapping[str, SourceEntry], entries: Iterable[SourceEntry]) -> list[ItemChange]:

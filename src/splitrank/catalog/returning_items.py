@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.catalog.segments import Segment, create_table, merge_tables
 from splitrank.catalog.source import SourceEntry, compute_item_keys
@@ -24,6 +25,13 @@ def index_removals(entries: Sequence[SourceEntry]) -> Segment:
     item_numbers = np.array([entry.item_number for entry in entries], np.uint32)
     rows = compute_item_keys(entry.item_id for entry in entries).view(_REMOVAL_DTYPE)
     return {REMOVALS: create_table(item_numbers, rows)} if entries else {}
+
+
+def match_stored_keys(view: CatalogView, item_keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    """Return which of `item_keys` identify an item. KEYS also has removed ones, until a compaction."""
+    rows = view.get_chain(KEYS).get_rows(item_keys, _KEY_REVISION_DTYPE)
+    removed_keys = view.get_chain(REMOVALS).get_rows(rows["item_number"], _REMOVAL_DTYPE)["item_key"]
+    return np.asarray((rows["revision"] > 0) & (removed_keys != item_keys))
 
 
 def find_previous_numbers(view: CatalogView, entries: Sequence[SourceEntry]) -> dict[int, int]:

@@ -226,7 +226,7 @@ class Feed:
             items = tuple(
                 each
                 for each in self.behaviour.hidden_items
-                if not (each.key == key or (product and product.has_name(each)))
+                if not (each.key == key or (product and self.products.has_name(product, each)))
             )
             self.behaviour = self.behaviour._replace(hidden_items=items)
             self._rebuild_masks()
@@ -390,7 +390,7 @@ class Feed:
             name
             for name in self._list_excluded()
             if name.sku_code in codes
-            and product.has_sku(name)
+            and self.products.has_sku(product, name)
             and all(
                 each.source != Source.AVAILABLE_ROW or each.display.item_id == item_id
                 for each in self.products.list_sku_owners(name)

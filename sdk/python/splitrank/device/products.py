@@ -6,6 +6,9 @@ library. A code only locates a product, whose text confirms the match. A name me
 1. The available product with that `item_id`.
 2. The one product with that SKU among the available rows or, if they have none, among the tiles.
 3. The unavailable product with that `item_id`, or else the only one with that SKU.
+
+The server lists no SKU that is then an `item_id`. So an unavailable item has been removed if a newer product
+lists its `item_id`, but may be only sold out if an older one does. That one's SKU does not count.
 """
 
 from collections import OrderedDict
@@ -46,19 +49,6 @@ class Product(NamedTuple):
 
     def create_exclusion(self) -> ExcludedItem:
         return ExcludedItem(compute_item_key(self.display.item_id), self.item_number)
-
-    def has_name(self, name: ExcludedItem) -> bool:
-        return name.key == compute_item_key(self.display.item_id) or (
-            name.sku_code > 0 and self.has_sku(name)
-        )
-
-    def has_sku(self, name: ExcludedItem) -> bool:
-        """`name` is from `hash_name`. A list with only codes cannot confirm the match."""
-        item_id, sku_list = self.display.item_id, self.display.sku_list
-        if (skus := decode_skus(item_id, sku_list)) is None:
-            return name.sku_code in decode_sku_codes(item_id, sku_list)
-        skus = (sku for sku in skus if compute_sku_code(sku) == name.sku_code)
-        return any(compute_item_key(each) == name.key for sku in skus for each in list_marked_names(sku))
 
 
 def hash_name(name: str) -> ExcludedItem:
@@ -102,12 +92,29 @@ class ProductFinder:
         product = self.find_product(item.item_id)
         return product.row if product else None
 
+    def has_name(self, product: Product, name: ExcludedItem) -> bool:
+        return name.key == compute_item_key(product.display.item_id) or (
+            name.sku_code > 0 and self.has_sku(product, name)
+        )
+
+    def has_sku(self, product: Product, name: ExcludedItem) -> bool:
+        """`name` is from `hash_name`. A list with only codes cannot confirm the match."""
+        item_id, sku_list = product.display.item_id, product.display.sku_list
+        if (skus := decode_skus(item_id, sku_list)) is None:
+            return name.sku_code in decode_sku_codes(item_id, sku_list)
+        skus = (sku for sku in skus if compute_sku_code(sku) == name.sku_code)
+        texts = (each for sku in skus for each in list_marked_names(sku))
+        if (text := next((each for each in texts if compute_item_key(each) == name.key), None)) is None:
+            return False
+        item = self._find_by_id(text)
+        return not item or (item.source == Source.UNAVAILABLE_ROW and item.item_number < product.item_number)
+
     def list_sku_owners(self, name: ExcludedItem, sku_rows: Sequence[int] | None = None) -> list[Product]:
         """Return the products of the best source among those that have the SKU `name`."""
         if sku_rows is None:
             sku_rows = self.candidates.find_sku_rows([name.sku_code]).get(name.sku_code, [])
         item_ids = dict.fromkeys(self.list_sku_item_ids(name.sku_code, sku_rows))
-        owners = [each for each in map(self._find_by_id, item_ids) if each and each.has_sku(name)]
+        owners = [each for each in map(self._find_by_id, item_ids) if each and self.has_sku(each, name)]
         source = max((each.source for each in owners), default=None)
         return [each for each in owners if each.source == source]
 

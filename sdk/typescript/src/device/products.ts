@@ -1,6 +1,6 @@
 /** Resolving a name that the app gives to a product. splitrank/device/products.py specifies it. */
 
-import { type Pool, findRow, getCodedBlocks, getDisplay } from "./candidates.js";
+import { type Pool, findRow, getCodedBlocks, getDisplay, getRowKey } from "./candidates.js";
 import { computeKey, computeNameKey, matchKey } from "./keys.js";
 import { findSkuRows } from "./library.js";
 import type { DisplayFields } from "../protocol/displays.js";
@@ -12,7 +12,7 @@ const MAX_TILE_COUNT = 128;
 const [MAX_FOUND_ROW_COUNT, MAX_SKU_ROW_COUNT] = [64, 8];
 export const [UNAVAILABLE_ROW, TILE, AVAILABLE_ROW] = [0, 1, 2];
 
-export type ProductNames = Pick<DisplayFields, "itemId" | "skuList">;
+export type ProductNames = Pick<DisplayFields, "itemId" | "skuList"> & { item: Pick<Item, "itemNumber"> };
 
 /** Only one with a `row` has a category and a brand. */
 export type Product = ProductNames & Partial<DisplayFields> & { source: number; row?: number };
@@ -21,10 +21,21 @@ export const readProduct = (pool: Pool, row: number): Product =>
   Object.assign(getDisplay(pool, row), {
     source: pool.columns.availability[row] === 1 ? AVAILABLE_ROW : UNAVAILABLE_ROW,
     row,
+    item: { itemNumber: pool.columns.itemNumber[row] },
   });
 
-/** Return a test of whether a key is that of one of the product's SKUs. A list with only codes cannot confirm it. */
-export function createSkuMatcher({ itemId, skuList }: ProductNames): (key: number) => boolean {
+/** Return whether `key` is the identifier of a row that is available, or newer than the item `itemNumber`. */
+function isPrecedingId(pool: Pool, key: number, itemNumber: number): boolean {
+  const { itemIdHash, availability, itemNumber: itemNumbers } = pool.columns;
+  for (let row = -1; (row = itemIdHash.indexOf(key >>> 0, row + 1)) >= 0;)
+    if ((availability[row] === 1 || itemNumbers[row] > itemNumber) && matchKey(key, getRowKey(pool, row)))
+      return true;
+  return false;
+}
+
+/** Return a test of whether a key names one of the product's SKUs. A list with only codes cannot confirm it. */
+export function createSkuMatcher(pool: Pool, product: ProductNames): (key: number) => boolean {
+  const { itemId, skuList, item } = product;
   const [codes, skus] = [decodeSkuCodes(itemId, skuList), decodeSkus(itemId, skuList)];
   return (key) =>
     codes.includes(key >>> 0) &&
@@ -33,18 +44,19 @@ export function createSkuMatcher({ itemId, skuList }: ProductNames): (key: numbe
         codes[index] === key >>> 0 &&
         listMarkedNames(sku).some((name) => matchKey(key, computeKey(name, codes[index]))),
     ) ??
-      true);
+      true) &&
+    !isPrecedingId(pool, key, item.itemNumber);
 }
 
 export class ProductFinder {
   /** By identifier, oldest first. */
-  readonly tiles = new Map<string, Product & { itemNumber: number; codes: number[] }>();
+  readonly tiles = new Map<string, Product & { codes: number[] }>();
 
-  addTile({ itemId, skuList, item: { itemNumber } }: ProductNames & { item: Item }): void {
+  addTile({ itemId, skuList, item: { itemNumber } }: ProductNames): void {
     const { tiles } = this;
     const codes = decodeSkuCodes(itemId, skuList);
     tiles.delete(itemId);
-    tiles.set(itemId, { itemId, skuList, source: TILE, itemNumber, codes });
+    tiles.set(itemId, { itemId, skuList, source: TILE, item: { itemNumber }, codes });
     if (tiles.size > MAX_TILE_COUNT) tiles.delete(tiles.keys().next().value!);
   }
 
@@ -65,13 +77,13 @@ export class ProductFinder {
     this.tiles.forEach(({ codes }, itemId) => codes.includes(key >>> 0) && itemIds.push(itemId));
     const owners = [...new Set(itemIds)]
       .flatMap((itemId) => this.findById(pool, itemId) ?? [])
-      .filter((product) => createSkuMatcher(product)(key));
+      .filter((product) => createSkuMatcher(pool, product)(key));
     return owners.filter(({ source }) => owners.every((other) => other.source <= source));
   }
 
   private findById(pool: Pool, itemId: string): Product | undefined {
     const tile = this.tiles.get(itemId);
-    const row = findRow(pool, itemId, tile?.itemNumber);
+    const row = findRow(pool, itemId, tile?.item.itemNumber);
     return row === undefined ? tile : readProduct(pool, row);
   }
 }
