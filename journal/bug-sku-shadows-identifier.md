@@ -16,3 +16,9 @@ The rule is in the one function that confirms a SKU, so hiding, unhiding and ran
 **Remaining.** As in 0.5.0, the row of a removed item shadows an older product's equal SKU until its slot is reassigned. Python cannot make the comparison for a list with only codes.
 
 **Tests.** The scenario "identifier of a sold-out item" and `test_identifier_that_was_hidden_before_its_item_arrived_precedes_a_sku`, in `tests/device/test_product_identity.py`.
+
+## An `item_id` with a spreadsheet's marks
+
+A random run of the same review hid a sold-out item with the `item_id` `'30046`. TypeScript stored that name under the code of the SKU `30046`, as it does for an unknown name.
+So `rankItems` left the item's SKUs on top, and the item returned after a tab of 0.5.0 had saved the list without its checks. A held item's `item_id` now always has its own key.
+The scenario "marks of a sold-out item" tests it. By reading, such a tab still loses a marked name whose item the device does not hold.

@@ -165,6 +165,10 @@ SCENARIOS = {
             _rank_in_order("11", "hat"),
         ],
     ),
+    "marks of a sold-out item": Scenario(
+        [Row("7.0", "-y-M", is_available=False), Row("mug")],
+        [["hide_item", "7.0"], _rank_in_order("y-M", "mug")],
+    ),
     "marks": Scenario(
         [Row("mug"), Row("x\ufeffy"), Row("7")],
         [

@@ -38,6 +38,7 @@ EXPECTED_RESULTS = {
     "old rows": [*[{"x", "y", "z", "mug"}] * 2, {"mug"}],
     "old row of a related item": [["lamp-900", "mug"]] * 2,
     "identifier of a sold-out item": [["soap"], {"hat", "soap"}, ["hat", "11"]],
+    "marks of a sold-out item": [["mug", "y-M"]],
     "marks": [{"mug", "7"}],
     "hidden outside the library": [["lamp-900"], ["mug", "lamp-900-M", "lamp-900"], ["lamp-900"]],
     "campaign periods": [[*LAMPS[:2], *LAMPS[3:5]], {*LAMPS[5:7], "mug"}],

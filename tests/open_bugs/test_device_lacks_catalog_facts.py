@@ -49,9 +49,7 @@ def test_unchanged_tile_outside_the_library_survives_9000_price_changes():
     assert phone.device.refresh_tile(tile)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a removal rewrites no other item's SKUs"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal rewrites no other item's SKUs")
 def test_sku_names_its_product_once_the_item_with_that_identifier_is_removed():
     catalog = LocalCatalog(create_items(2))
     catalog.apply_changes([create_item(2, skus=("item-0",))])
