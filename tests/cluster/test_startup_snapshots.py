@@ -1,6 +1,7 @@
 """A node that starts in an outage serves a running node's state or a confirmed disk's, never an old one."""
 
 import asyncio
+import contextlib
 import itertools
 import shutil
 from random import Random
@@ -20,12 +21,13 @@ from splitrank.catalog.writer import CatalogWriter
 from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.cluster.joining import format_join_credential, join_cluster
 from splitrank.cluster.snapshot_sharing import _create_peer_headers
-from splitrank.environment import get_monotonic_time
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.gateway.freshness import LEASE_SECONDS
 from splitrank.gateway.startup_snapshot import get_disk_path
 from splitrank.membership.placement import get_group_directory
 from splitrank.membership.proxied_store import get_stream_port
 from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.simulation.virtual.machines import get_node_host
 from splitrank.store.interface import StoreUnavailableError
@@ -148,6 +150,33 @@ async def test_disks_that_every_store_node_confirms_serve_without_etcd(tmp_path,
         keep_etcd_stopped()
         await restart_nodes(shop.nodes)
         await asyncio.gather(*(assert_serves_soon(shop, node, revision) for node in shop.nodes))
+
+
+async def read_first_time_error(shop, node):
+    """Return the error of the Unix time in the first sync that `node` answers."""
+    async with asyncio.timeout(2 * START_SECONDS):
+        while True:
+            with contextlib.suppress(ConnectionRefusedError):
+                if (response := await shop.post_sync(node, shop.encode_sync("phone"), "")).status == 200:
+                    return decode_sync_body(response.body).response.unix_time - get_unix_time()
+            await asyncio.sleep(0.02)
+
+
+@pytest.mark.parametrize("restarted_count", [4, 2], ids=["confirmed disks", "running peers"])
+async def test_nodes_with_wrong_clocks_serve_the_majority_time_from_their_first_sync(
+    tmp_path, keep_etcd_stopped, restarted_count
+):
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        await withdraw_item_and_device(shop)
+        keep_etcd_stopped()
+        for node in shop.nodes[:3]:
+            shop.get_process(node, "etcd").suspend()
+        for node in shop.nodes[2:]:
+            get_node_host(node).clock_skew_seconds += 7200
+        await asyncio.sleep(3.13)  # A worker's next release then precedes its next read of the node's clock.
+        await restart_nodes(shop.nodes[-restarted_count:])
+        errors = await asyncio.gather(*(read_first_time_error(shop, node) for node in shop.nodes))
+        assert errors == pytest.approx([0] * 4, abs=3)
 
 
 @pytest.mark.parametrize(

@@ -31,7 +31,7 @@ from splitrank.cluster.children import (
     lower_thread_priority,
     set_batch_policy,
 )
-from splitrank.cluster.node_clock import follow_node_clock
+from splitrank.cluster.node_clock import adopt_node_correction, follow_node_clock
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
@@ -103,6 +103,12 @@ async def _run_subscriber(
         store = FollowedStore(relayed_store := RelayedReplicas(relay_path), feed)
         has_peers = config.store.backend == "etcd"
         store.file_holders = None if config.is_gateway_node else FileAccess(get_files_directory(config, 0))
+
+        async def fetch_snapshot() -> bytes | None:
+            snapshot = await relayed_store.fetch_snapshot()
+            adopt_node_correction(config)
+            return snapshot
+
         worker = (worker_type or GatewayWorker)(
             config,
             Stores((store,)),
@@ -115,7 +121,7 @@ async def _run_subscriber(
             unsaved_keys_path=get_unsaved_keys_path(config),
             redirections_path=get_metrics_directory(config) / "redirections",
             snapshot_path=get_snapshot_path(config) if has_peers and not slot.role_index else None,
-            fetch_snapshot=relayed_store.fetch_snapshot if has_peers else None,
+            fetch_snapshot=fetch_snapshot if has_peers else None,
             replicas=relayed_store,
         )
         gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.

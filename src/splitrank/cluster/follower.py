@@ -11,7 +11,7 @@ from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.maintenance import MAINTENANCE_LEASE_KEY
 from splitrank.cluster.chunk_sharing import ChunkSharer
-from splitrank.cluster.node_clock import publish_node_correction
+from splitrank.cluster.node_clock import publish_node_correction, save_node_correction
 from splitrank.cluster.peers import serve_peers
 from splitrank.cluster.snapshot_sharing import SnapshotFetcher, SnapshotServer
 from splitrank.cluster.store_proxy import create_store_proxy_route, create_stream_route
@@ -72,7 +72,13 @@ async def run_follower(
         if has_stream_port(config):
             services.append(_serve_other_nodes(config, FollowedStore(store, feed), feed))
     fetcher = SnapshotFetcher(config, store, feed, membership.clock)
+
+    async def fetch_snapshot() -> bytes | None:
+        snapshot = await fetcher.fetch_snapshot()
+        save_node_correction(config, membership.clock)  # The worker adopts it before it serves `snapshot`.
+        return snapshot
+
     writable_prefixes = TOKEN_ARMS_PREFIX, PROGRESS_PREFIX
-    relay = ReplicaRelay(store, get_range, writable_prefixes, feed, fetcher.fetch_snapshot, (CHUNK_PREFIX,))
+    relay = ReplicaRelay(store, get_range, writable_prefixes, feed, fetch_snapshot, (CHUNK_PREFIX,))
     relay.add_reader(ReplicaReader(config, store))
     await asyncio.gather(relay.serve(relay_path), *services)

@@ -15,6 +15,7 @@ from splitrank.cluster.children import get_metrics_directory
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment
 from splitrank.environment.clock import SETTLING_POLL_SECONDS, ClockCorrection
+from splitrank.membership.clocks import MajorityClock
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.files import write_atomically
@@ -35,15 +36,24 @@ def load_node_correction(config: NodeConfig) -> ClockCorrection:
         return ClockCorrection(is_settled=[node.name for node in get_topology(config).nodes] == [config.name])
 
 
+def save_node_correction(config: NodeConfig, clock: MajorityClock) -> None:
+    correction = ClockCorrection(clock.offset_seconds, clock.is_settled)
+    if (clock.is_settled or clock.offset_seconds) and correction != load_node_correction(config):
+        with contextlib.suppress(FileNotFoundError):  # The supervisor recreates a deleted directory.
+            write_atomically(_get_path(config), msgspec.msgpack.encode(correction))
+
+
+def adopt_node_correction(config: NodeConfig) -> None:
+    if (loaded := load_node_correction(config)).is_settled or loaded.offset_seconds:
+        get_environment().correction.assign(loaded)
+
+
 async def publish_node_correction(config: NodeConfig, membership: MembershipFollower) -> NoReturn:
     """The caller runs `membership`."""
     clock, loaded = membership.clock, get_environment().correction
     clock.offset_seconds, clock.is_settled = loaded.offset_seconds, loaded.is_settled
     while True:
-        correction = ClockCorrection(clock.offset_seconds, clock.is_settled)
-        if (clock.is_settled or clock.offset_seconds) and correction != load_node_correction(config):
-            with contextlib.suppress(FileNotFoundError):  # The supervisor recreates a deleted directory.
-                write_atomically(_get_path(config), msgspec.msgpack.encode(correction))
+        save_node_correction(config, clock)
         await sleep_until_tick(_POLL_INTERVAL_SECONDS if clock.is_settled else SETTLING_POLL_SECONDS)
 
 
@@ -56,8 +66,7 @@ def follow_node_clock(config: NodeConfig) -> Iterator[None]:
     async def follow_file() -> NoReturn:
         while True:
             await sleep_until_tick(_POLL_INTERVAL_SECONDS if correction.is_settled else SETTLING_POLL_SECONDS)
-            if (loaded := load_node_correction(config)).is_settled or loaded.offset_seconds:
-                correction.assign(loaded)
+            adopt_node_correction(config)
 
     task = asyncio.create_task(follow_file())
     try:

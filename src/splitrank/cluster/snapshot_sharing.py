@@ -33,7 +33,13 @@ from splitrank.cluster.etcd.stored_revisions import list_member_files, merge_rev
 from splitrank.cluster.node_signatures import is_signed_by_node, sign_as_node
 from splitrank.cluster.peers import GATEWAY_PATH_PREFIX
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
+from splitrank.environment import (
+    get_environment,
+    get_machine_time,
+    get_monotonic_time,
+    get_random,
+    get_unix_time,
+)
 from splitrank.errors import SplitRankError
 from splitrank.files.client import FileStore
 from splitrank.gateway.startup_snapshot import (
@@ -64,6 +70,7 @@ _MAX_RETRY_SECONDS = 5.0
 _CONFIRMED_DISK_AGE_SECONDS = 60.0  # Devices then prefer any gateway that reads the store.
 _MAX_GATEWAY_NODE_COUNT = 6
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(sock_connect=1.0, sock_read=2.0, connect=1.5)
+_MAX_TIME_AGE_SECONDS = 5.0  # Above `_REQUEST_TIMEOUT`. A paused process would adopt an outdated time.
 _BLOCK_BYTES = 1 << 20
 
 logger = logging.getLogger(__name__)
@@ -74,6 +81,7 @@ class _Response(msgspec.Struct, frozen=True):
     topology_revision: int
     content: bytes
     unix_time: float = 0.0  # 0 unless the node knows that of most store nodes.
+    machine_time: float = 0.0  # Uncorrected. Release 0.5.0 sends neither.
 
 
 # Returns the HTTP status, and the response if that is 200.
@@ -176,7 +184,9 @@ class SnapshotServer:
     def _create_response(self, content: bytes) -> web.Response:
         config, correction = self._config, get_environment().correction
         unix_time = get_unix_time() if correction.is_settled or correction.offset_seconds else 0.0
-        response = _Response(_list_key_digests(config), get_topology(config).revision, content, unix_time)
+        response = _Response(
+            _list_key_digests(config), get_topology(config).revision, content, unix_time, get_machine_time()
+        )
         return web.Response(body=msgspec.msgpack.encode(response))
 
     async def _send_snapshot(self, request: web.Request) -> web.Response:
@@ -306,7 +316,13 @@ class SnapshotFetcher:
     async def _is_confirmed(self, send_request: _SendRequest, revisions: Revisions) -> bool:
         """Each commit is on a majority of the disks, and a minority may be old. So all must answer."""
         stored_revisions, nodes = Revisions(), get_group_nodes(self._config, 0)
-        for _, response in await asyncio.gather(*(send_request(node, _DISK_PATH) for node in nodes)):
+        start_time = get_monotonic_time()
+        answers = await asyncio.gather(*(send_request(node, _DISK_PATH) for node in nodes))
+        if get_monotonic_time() - start_time > _MAX_TIME_AGE_SECONDS:
+            return False
+        machine_times = [each.machine_time for _, each in answers if each and each.machine_time]
+        self._clock.record_store_times(machine_times, len(nodes))
+        for _, response in answers:
             if response is None or self._has_retired_key(response):
                 return False
             if (
@@ -332,12 +348,13 @@ class SnapshotFetcher:
     async def _send_request(
         self, session: aiohttp.ClientSession, node: NodeAddress, path: str
     ) -> tuple[int, _Response | None]:
+        start_time = get_monotonic_time()
         try:
             async with self._open_request(session, node, path) as response:
-                body = await response.read()
+                head_time, body = get_monotonic_time(), await response.read()
                 decoded = msgspec.msgpack.decode(body, type=_Response) if response.ok else None
-                if decoded and decoded.unix_time:
-                    self._clock.record_peer_time(decoded.unix_time)
+                if decoded and decoded.unix_time and head_time - start_time <= _MAX_TIME_AGE_SECONDS:
+                    self._clock.record_peer_time(decoded.unix_time + get_monotonic_time() - head_time)
                 return response.status, decoded
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return HTTPStatus.SERVICE_UNAVAILABLE, None

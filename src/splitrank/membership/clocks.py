@@ -15,6 +15,12 @@ def _count_agreeing(times: Collection[float], time: float) -> int:
     return sum(abs(each - time) <= TOLERANCE_SECONDS for each in times)
 
 
+def _find_majority(votes: Sequence[float], voter_count: int) -> float | None:
+    """Return a time on which most voters agree: this machine's if possible. A sample errs only forward."""
+    candidates = [get_machine_time(), *sorted(votes)]
+    return next((each for each in candidates if 2 * _count_agreeing(votes, each) > voter_count), None)
+
+
 def select_latest_time(heartbeat_times: Sequence[float]) -> float:
     """Return this process's Unix time if most of `heartbeat_times` agree with it, or else the latest time."""
     own_time = get_unix_time()
@@ -42,6 +48,11 @@ class MajorityClock:
         if self.offset_seconds is None:
             self.offset_seconds = unix_time - get_monotonic_time()
 
+    def record_store_times(self, machine_times: Sequence[float], store_node_count: int) -> None:
+        """Adopt the majority of the clocks that store nodes have just reported during an outage."""
+        if (time := _find_majority(machine_times, store_node_count)) is not None:
+            self.record_peer_time(time)
+
     def record_poll(self, store_names: Collection[str], heartbeat_times: Mapping[str, float]) -> None:
         """`heartbeat_times` are those of the nodes' last heartbeats, which may be old, by node name."""
         self._poll_count += 1
@@ -59,9 +70,7 @@ class MajorityClock:
         ]
         # Samples expire one by one in an outage, so only most of all store nodes overrule an earlier result.
         counts_running_nodes = is_sampled and self.offset_seconds is None and votes != own_votes
-        voter_count = len(votes if counts_running_nodes else store_names)
-        candidates = [machine_time, *sorted(votes)]  # A sample errs only forward.
-        time = next((each for each in candidates if 2 * _count_agreeing(votes, each) > voter_count), None)
+        time = _find_majority(votes, len(votes if counts_running_nodes else store_names))
         if time is None and not self.is_settled:
             votes = own_votes + [heartbeat_times[name] for name in other_names & heartbeat_times.keys()]
             time = machine_time if 2 * _count_agreeing(votes, machine_time) > len(store_names) else None
