@@ -8,7 +8,7 @@
 - **Cost.** A digest in each heartbeat. The operator must copy the key and restart the node.
 - **Without other nodes.** A single node, or one that starts while the store is down, compares its key with digests of the last key's two halves, in its data directory. If one half matches,
   or the key is blank, the key is corrupt, unless most store nodes have it. A key that differs wholly is a replacement, as before a restore, so a plain checksum would not do.
-- **Limits.** Such a node misses damage to both halves, and damage from before its first start on this release.
+- **Limits.** Such a node misses damage to both halves, and damage from before its first start on this release (`tests/open_bugs/test_single_node_accepts_corrupt_receipt_key.py`).
 - **Test.** `tests/cluster/test_receipt_key.py`.
 
 ## A tie at a join

@@ -29,7 +29,7 @@ A repetition erases a device that is still refused through the head, and any oth
 
 - The quality reports have no sequence, so they are bounded by version. A report that follows a reinstatement within the very version that holds the bound gets a random key. No quota or sum reads that key.
 - Two kinds of erasure have no bound until the next epoch, or the next erasure in their bucket and shard: one whose refusal ended under 0.4.0, and one that failed before it
-  reached the shard and then expired. Their first repetition erases through that later bound, which errs toward privacy.
+  reached the shard and then expired. Their first repetition erases through that later bound, which errs toward privacy. `tests/open_bugs/test_unbounded_erasure_is_repeated.py` shows it.
 
 **Tests.** The last five of `tests/admin/test_resumed_epochs.py` (22 cases, which all failed before), and `tests/aggregation/test_erasure_bounds.py`. The seeded simulation
 erases and reinstates devices, but checks only that an erased one leaves no trace, so it could not see an erasure of too much.

@@ -18,7 +18,7 @@ is only for heartbeats, the cluster's certificates, and comparisons with the ker
 | Only store nodes vote | A gateway node tied with a single store node, and won |
 | A clock is settled at once only if most of all store nodes agree, and otherwise three polls after the first sample | Two wrong clocks of five confirmed each other |
 | Changes, the publisher, recovery and maintenance wait until it is settled | They need the store anyway. Syncs, lookups and tokens wait at most 5 s for a store that is down |
-| A node that starts during an outage takes the time with a running node's snapshot | It has no heartbeats to compare |
+| A node that starts during an outage takes the time with a running node's snapshot, or [from the store nodes that confirm its disk](bug-start-in-outage-serves-own-clock.md) | It has no heartbeats to compare |
 | A cluster of one store node follows that node's clock | It has nothing to compare with, and a step may be a correction |
 
 **Wrong guess.** At first, a majority of the nodes that had a recent sample could replace an earlier result. The seeded test failed in 8 of 200 seeds: samples expire when nodes stop, and
@@ -27,6 +27,6 @@ two wrong clocks were then the majority. Only most of all store nodes overrule a
 **Cost.** A worker reads two more clocks for each batch of requests, and nothing for each request. Each process reads a small file twice a second, at a wake-up that it already had.
 After a start in which most heartbeats are old, services begin up to 4 s later. A command waits about 3 s instead of 2 unless most heartbeats confirm its clock. A snapshot's response has one more field, which 0.5.0 ignores.
 
-**What remains.** A node whose clock is wrong, and which starts during an outage without a peer that ran before it, serves its own time until the store returns. The cluster's TLS checks certificates by the machine's clock.
+**What remains.** A node whose clock is wrong, and which starts during an outage, [dates tokens by that clock](bug-isolated-node-misdates-tokens.md) until it gets a snapshot. Peers of 0.5.0 send no time. The cluster's TLS checks certificates by the machine's clock.
 
 **Shown by** `tests/membership/test_clocks.py` and `tests/membership/test_wrong_clocks.py`.

@@ -46,7 +46,8 @@ async def test_node_with_a_corrupt_receipt_key_serves_no_device_until_it_is_repa
 
         async def has_states(expected: NodeState) -> bool:
             states = {each.name: each.state for each in (await operator.get_status()).nodes}
-            return states.pop(node.config.name) is expected and set(states.values()) <= {NodeState.READY}
+            state = states.pop(node.config.name)
+            return state is expected and list(states.values()) == [NodeState.READY] * (node_count - 1)
 
         key = (path := SecretFiles(node.config.secrets_directory).receipt_key).read_bytes()
         for content, expected in [(bytes([key[0] ^ 1]) + key[1:], NodeState.FAILING), (key, NodeState.READY)]:

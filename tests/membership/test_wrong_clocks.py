@@ -206,7 +206,7 @@ async def test_sale_keeps_its_end_after_a_change_through_a_restarted_node_whose_
                     return response.ok
             return False
 
-        for _ in range(3):
+        for _ in range(6):
             boots = CatalogItem(
                 "boots", "Boots", "Shoes", price="90.00", sale_price="45.00", sale_end=sale_end
             )
