@@ -3,7 +3,7 @@
 **Found by** a review of [the evidence of an outage](outage-evidence.md), which caused it.
 
 **Symptom.** One of three nodes was down long enough to be evicted. A second was cut off, the first returned, and the operator ran `store resume --lost` for the second.
-That node kept answering first attempts, and 3 of 12 devices showed an item after its recall. Without the eviction, none did.
+That node kept answering first attempts, and in two runs 3 and 4 of 12 devices showed an item after its recall. Without the eviction, none did.
 
 **Cause.** After the eviction, its member was one of two voters, which is enough to block every commit. A resume changes the voters without it.
 

@@ -2,6 +2,7 @@
 
 **Problem.** While most store nodes were down, [a sync took up to a minute](outage-evidence.md). Devices backed off between gateways, and a gateway estimated from that backoff when all had been tried.
 A silent gateway also made the estimate too short. With the app's URL at an isolated node, 12 of 12 devices then showed a recalled item, although they could reach a current gateway.
+So did an idle isolated gateway, whose first refusal takes 2 s. Without either delay, none did.
 
 **Choice.** An isolated gateway's refusal has `is_isolated`. The device then tries its gateways without backoff, and says in each request whether it has tried them all.
 For such a request, that replaces the estimate. The gateway still requires a repetition, and five attempts behind a load balancer. Only responses and timeouts drive this, so no time depends on behaviour.
@@ -14,7 +15,7 @@ On one host, three store nodes were killed beside three gateway nodes, with devi
 | Later ones | 0 to 27 | 0.01 to 0.54 |
 | A new installation with one URL | Gave up, before a shorter estimate | 2.2 |
 
-The 2 s are an idle worker's wait for its lease, which begins with the first sync after the lapse. With the silent gateway, 0 of 12 devices showed the item.
+The 2 s are an idle worker's wait for its lease, which begins with the first sync after the lapse. With the silent or the idle gateway, 0 of 12 devices showed the item.
 
 | Rejected on paper | Reason |
 |---|---|
