@@ -30,7 +30,7 @@ No existing assertion about behaviour became weaker. One size limit was raised.
 | 15 rounds of removals, returns, stock-outs, hiding and restarts, with colliding identifiers, SKUs, brands and categories. Two of six apps ran 0.5.0, and two were upgraded from it | All tiles, filters and rankings matched a model |
 | 21 such rounds, with one TypeScript storage that both releases used in turn | [A regression](bug-sku-shadows-identifier.md#an-item_id-with-a-spreadsheets-marks). One wrong list of similar tiles probably had that cause. 20 rounds with that seed passed after the fix |
 | A store of 0.5.0 with 30,000 items, 16 regions and 900 categories, then 20 large changes. Two of five apps ran 0.5.0 | No wrong tile or short slate. A new best seller arrived within 16 s |
-| Three nodes and 120 regions: 13 large changes, and four kills of a node's child processes | Likewise, within 33 s. One removal of 1,000 items took 8 s to commit |
+| Three nodes and 120 regions: 15 large changes, and five kills of a node's child processes | Likewise, within 33 s. One removal of 1,000 items took 8 s to commit |
 | A store of 0.5.0 whose vectors go from 8 to 16 coordinates, and a re-encoding | Each vector of the other dimension was refused. Apps of 0.5.0 re-ranked, and accepted related items with an empty `price_schedule` |
 
 ## Leads not tried
