@@ -86,22 +86,69 @@ async def scroll_through_catalog(page):
     await wait_until(has_every_tile)
 
 
+async def get_touch_point(tile):
+    bounds = await tile.bounding_box()
+    return {"x": bounds["x"] + 50, "y": bounds["y"] + 20}
+
+
+async def press_tile(page, tile, press_ms):
+    session = await page.context.new_cdp_session(page)
+    points = [await get_touch_point(tile)]
+    await session.send("Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": points})
+    await page.evaluate(WAIT_FOR_FRAMES)
+    await advance_frozen_clock(page, press_ms)
+    await session.send("Input.dispatchTouchEvent", {"type": "touchCancel", "touchPoints": []})
+
+
+async def start_frozen_session(page):
+    """Return the titles of the first four tiles, none of which has an event."""
+    await advance_frozen_clock(page, 0)
+    await page.evaluate("document.getElementById('finish-session').onclick()")
+    await wait_for_layout(page)
+    await page.evaluate("events.replaceChildren()")
+    return (await page.locator(".name").all_text_contents())[:4]
+
+
+async def list_skipped_titles(page, titles):
+    """Scroll past the first screen, and return those of `titles` that were skipped."""
+    for offset in (250, 500, 750):
+        await scroll_feed(page, offset)
+    events = await page.locator("#events li").all_text_contents()
+    return [title for title in titles if f"Skipped {title}" in events]
+
+
 @pytest.mark.parametrize(("index", "press_ms"), [(0, 0), (1, 0), (3, 0), (4, 0), (1, 2000), (4, 2000)])
 async def test_tap_or_long_press_after_a_rest_is_interest_in_one_tile(page, index, press_ms):
     await rest_on_feed(page)
     tile = page.locator(".tile").nth(index)
-    bounds = await tile.bounding_box()
-    point = {"x": bounds["x"] + 50, "y": bounds["y"] + 20}
     if press_ms:
-        session = await page.context.new_cdp_session(page)
-        await session.send("Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": [point]})
-        await page.evaluate(WAIT_FOR_FRAMES)
-        await advance_frozen_clock(page, press_ms)
-        await session.send("Input.dispatchTouchEvent", {"type": "touchCancel", "touchPoints": []})
+        await press_tile(page, tile, press_ms)
     else:
-        await page.touchscreen.tap(**point)
+        await page.touchscreen.tap(**await get_touch_point(tile))
     await expect(tile).to_have_class("tile liked")
     assert await list_liked_indexes(page) == [index]
+
+
+@pytest.mark.parametrize(("index", "rest_ms"), [(1, 0), (4, 0), (1, 4000)])
+async def test_neighbours_of_a_long_press_are_skips_unless_the_feed_rested(page, index, rest_ms):
+    titles = await start_frozen_session(page)
+    await advance_frozen_clock(page, rest_ms)
+    tile = page.locator(".tile").nth(index)
+    await press_tile(page, tile, 2000)
+    await expect(tile).to_have_class("tile liked")
+    expected = [] if rest_ms else titles[:index] + titles[index + 1 :]
+    assert await list_skipped_titles(page, titles) == expected
+
+
+@pytest.mark.parametrize("has_visit", [False, True])
+async def test_unnoticed_home_tiles_are_skips_after_a_department(page, has_visit):
+    titles = await start_frozen_session(page)
+    await page.evaluate("tiles.firstElementChild.click()")
+    for index in (1, 0) if has_visit else ():
+        await page.select_option("#surface", index=index)
+        await wait_for_layout(page)
+    assert "Skipped" not in await page.text_content("#events")
+    assert await list_skipped_titles(page, titles) == titles[1:]
 
 
 @pytest.mark.parametrize("offset", [0, 20])

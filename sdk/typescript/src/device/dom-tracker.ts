@@ -48,7 +48,7 @@ export class DomTracker extends VisibilityTracker {
   /** Call it before removing `element`, whose tile would otherwise count as skipped. */
   unobserve(element: Element): void {
     const tile = this.tiles.get(element);
-    if (tile) this.reportedItemIds.add(tile.itemId);
+    if (tile) this.discardVisibleTile(tile);
     this.observer.unobserve(element);
     this.visibleFractions.delete(element);
   }

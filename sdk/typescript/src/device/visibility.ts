@@ -26,7 +26,7 @@ export class VisibilityTracker {
     startTime: number;
     isExact: boolean;
   };
-  protected readonly reportedItemIds = new Set<string>();
+  private readonly reportedItemIds = new Set<string>();
 
   constructor(
     private readonly device: EventRecorder,
@@ -83,6 +83,11 @@ export class VisibilityTracker {
     return this.options.minDwellMs ?? DEFAULT_MIN_DWELL_MS;
   }
 
+  /** `tile` leaves the screen without a skip. If it returns, it can still become one. */
+  protected discardVisibleTile(tile: Tile): void {
+    this.visibleTiles = this.visibleTiles.filter(({ itemId }) => itemId !== tile.itemId);
+  }
+
   /** The shopper turns out to have looked at `tile`, so no other one gets the dwell. `pressTime` is when a finger reached it. */
   protected narrowFocus(tile?: Tile, pressTime?: number): void {
     const { tiles = [], nearbyTiles = [] } = this.focus ?? {};
@@ -90,6 +95,9 @@ export class VisibilityTracker {
     if (tile && pressTime !== undefined && matchingTiles.length === 0)
       this.focus = { tiles: [tile], nearbyTiles: [], startTime: pressTime, isExact: true };
     else this.focus &&= { ...this.focus, tiles: matchingTiles, nearbyTiles: [] };
+    // Without a rest before the press, the other visible tiles were not noticed.
+    if (this.focus && (pressTime ?? Infinity) - this.focus.startTime < this.minDwellMs)
+      this.focus.isExact = true;
   }
 
   /**
