@@ -1,9 +1,10 @@
 PYTHON ?= python3
-RELEASES := 0.1.0 0.2.0 0.3.0 0.4.0
+RELEASES := 0.1.0 0.2.0 0.3.0 0.4.0 0.5.0
 RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 RELEASE_COMMIT_0.3.0 := a0b81d4
 RELEASE_COMMIT_0.4.0 := 9e0d60ba
+RELEASE_COMMIT_0.5.0 := c1876505
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 # Installed wheels share the checkout's compiled kernels.
 export SPLITRANK_KERNEL_CACHE ?= $(CURDIR)/src/splitrank/compilation/__pycache__/kernels

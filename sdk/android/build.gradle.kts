@@ -41,6 +41,6 @@ tasks.named("preBuild") {
 publishing.publications.register<MavenPublication>("release") {
   groupId = "splitrank"
   artifactId = "splitrank-android"
-  version = "0.5.0"
+  version = "0.5.1"
   afterEvaluate { from(components["release"]) }
 }

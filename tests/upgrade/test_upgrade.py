@@ -290,7 +290,7 @@ def shop(tmp_path, released_version):
         yield Shop(tmp_path, resources, Release(released_version))
 
 
-@pytest.mark.parametrize("released_version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("released_version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_single_node_under_up(shop):
     cluster_directory = shop.directory / "splitrank-data"
     shop.machines.append(machine := shop.add_machine("machine", cluster_directory / "node-1"))
@@ -346,7 +346,8 @@ def start_three_nodes(shop, **settings):
 
     shop.machines = machines = run_in_parallel(start_machine, base_ports)
     poll_until(machines[0].has_healthy_store)
-    machines[0].run_command("catalog", "import", shop.catalog_path)
+    options = ["--new-cluster"] * (shop.release.version >= "0.5.0")
+    machines[0].run_command("catalog", "import", shop.catalog_path, *options)
     run_in_parallel(Machine.wait_until_ready, machines)
     run_process("splitrank", "cluster", "upgrade", "--directory", deployment)
     return machines
@@ -375,7 +376,7 @@ def test_upgrade_of_three_stopped_nodes(shop):
     shop.check_restored_backup()
 
 
-@pytest.mark.parametrize("released_version", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("released_version", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_rolling_upgrade_of_three_nodes(shop):
     machines = prepare_three_nodes(shop)
     serving_machines, change_statuses = set(machines), Counter()
@@ -393,11 +394,12 @@ def test_rolling_upgrade_of_three_nodes(shop):
     def list_files(machine):
         return list((machine.node_directory / "data/store/group-0/files").glob("catalog_*"))
 
-    if has_large_blob := shop.release.version == "0.4.0":
+    has_files = shop.release.version >= "0.5.0"  # That release also added counters.
+    if has_large_blob := shop.release.version >= "0.4.0":
         shop.import_large_blob()
     with repeat_in_background(check_readiness, send_changes):
         for index, machine in enumerate(machines):
-            assert not any(map(list_files, machines))
+            assert any(map(list_files, machines)) == has_files
             serving_machines.remove(machine)
             machine.stop()
             upgrade_stopped_machine(machine)
@@ -415,7 +417,7 @@ def test_rolling_upgrade_of_three_nodes(shop):
             run_in_parallel(upload_to_shard, range(SHARD_COUNT))
             shop.check_price_change(machine, machines[-1], f"{index}.11", machine is machines[-1])
             shop.check_price_change(machines[-1], machine, f"{index}.22", True)
-            if machine is not machines[-1]:  # An earlier release would fold a counter as a delta.
+            if machine is not machines[-1] and not has_files:  # An earlier release would fold a counter as a delta.
                 result = machine.run_command("metrics", "set", "--fraction", 0.1, check=False)
                 assert result.returncode and "earlier release" in " ".join(result.stderr.split())
             publisher = machine
