@@ -56,6 +56,7 @@ async def run_locally(arguments: argparse.Namespace) -> None:
             arguments.shop,
             run_name=arguments.run_name,
             slowdown=arguments.slowdown,
+            packet_microseconds=arguments.packet_cost,
         )
         await benchmark.prepare_cluster()
         if benchmark.client_cores:  # This process must not take a server's core.
@@ -160,6 +161,9 @@ def main() -> None:
         "--run-name", default="run", help="the subdirectory for this run's copy of the cluster"
     )
     local.add_argument("--slowdown", type=float, default=1.0, help="slows the workers by this factor")
+    local.add_argument(
+        "--packet-cost", type=float, default=0.0, help="microseconds of the nodes' cores for each packet"
+    )
     local.add_argument("--directory", type=Path, help="keeps the prepared cluster between runs")
     load.add_argument("--population", type=Path, required=True, help="the output of `prepare`")
     load.add_argument("--machines", type=int, default=1, help="the number of generator machines")
