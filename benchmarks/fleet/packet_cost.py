@@ -1,8 +1,8 @@
 """Makes the nodes' cores pay for each of the devices' packets, as a network in user space does.
 
-On loopback, the sender's core delivers a packet, so a gateway pays nothing for one that its filter drops. Here
-receive packet steering moves the delivery to the nodes' cores, and firewall rules that match nothing make it
-take the given time. Beyond those cores' capacity, the kernel drops packets of every kind alike.
+On loopback, the sender's core delivers a packet, so a gateway pays nothing for one that its filter drops.
+Here receive packet steering moves the delivery to the nodes' cores, and firewall rules that match nothing
+make it take the given time. Beyond those cores' capacity, the kernel drops packets of every kind alike.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ from pathlib import Path
 _TABLE = "ip packet_cost"
 _CHAIN_LENGTH = 50
 _CALIBRATION_JUMP_COUNT = 40
-_CALIBRATION_PACKET_COUNT = 500
+_CALIBRATION_PACKET_COUNT = 50_000
 
 
 def _set_rules(ports: Sequence[int], jump_count: int) -> None:
@@ -46,7 +46,7 @@ def _measure_packet_seconds(jump_count: int) -> float:
             start_time = time.perf_counter()
             udp_socket.sendto(b"", address)
             durations.append(time.perf_counter() - start_time)
-    return sorted(durations)[len(durations) // 2]
+    return sorted(durations)[len(durations) // 50]  # A busy neighbour makes most of them longer.
 
 
 def _steer_packets(cores: Sequence[int]) -> None:

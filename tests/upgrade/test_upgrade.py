@@ -394,7 +394,7 @@ def test_rolling_upgrade_of_three_nodes(shop):
     def list_files(machine):
         return list((machine.node_directory / "data/store/group-0/files").glob("catalog_*"))
 
-    has_files = shop.release.version >= "0.5.0"  # That release also added counters.
+    has_files = shop.release.version >= "0.5.0"
     if has_large_blob := shop.release.version >= "0.4.0":
         shop.import_large_blob()
     with repeat_in_background(check_readiness, send_changes):
@@ -417,7 +417,8 @@ def test_rolling_upgrade_of_three_nodes(shop):
             run_in_parallel(upload_to_shard, range(SHARD_COUNT))
             shop.check_price_change(machine, machines[-1], f"{index}.11", machine is machines[-1])
             shop.check_price_change(machines[-1], machine, f"{index}.22", True)
-            if machine is not machines[-1] and not has_files:  # An earlier release would fold a counter as a delta.
+            # A release before 0.5.0 would fold a counter as a delta.
+            if machine is not machines[-1] and not has_files:
                 result = machine.run_command("metrics", "set", "--fraction", 0.1, check=False)
                 assert result.returncode and "earlier release" in " ".join(result.stderr.split())
             publisher = machine
