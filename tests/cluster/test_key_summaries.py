@@ -43,8 +43,8 @@ async def test_gateway_node_refuses_devices_after_a_rotation_on_a_restarted_node
         old_keys = load_token_keys(cluster.secret_files.token_keys)
         new_keys = retire_keys(activate_key(add_key(old_keys)))
 
-        async def has_status(token_keys: TokenKeys, expected: int) -> bool:
-            request = SyncRequest(token=parse_token(issue_token(token_keys, str(uuid.uuid4()))))
+        async def has_status(token_keys: TokenKeys, expected: int, token: str = "") -> bool:
+            request = SyncRequest(token=parse_token(token or issue_token(token_keys, str(uuid.uuid4()))))
             url = f"http://127.0.0.1:{gateway_node.config.address.gateway_port}{SYNC_PATH}"
             with contextlib.suppress(aiohttp.ClientError):
                 async with session.post(url, data=encode_message(request)) as response:
@@ -59,8 +59,11 @@ async def test_gateway_node_refuses_devices_after_a_rotation_on_a_restarted_node
             write_atomically(path, msgspec.json.encode(new_keys))
         first_node, *other_nodes = cluster.store_nodes
         await first_node.start()
-        await wait_until(lambda: has_status(old_keys, 503))
-        assert await has_status(new_keys, 503)
+        # An isolated node also redirects the old key with 503, and answers it after a few attempts.
+        await wait_until(lambda: has_status(new_keys, 503))
+        token = issue_token(old_keys, "phone")
+        for _ in range(10):
+            assert await has_status(old_keys, 503, token)
         for node in other_nodes:
             await node.start()
         await wait_until(lambda: has_status(new_keys, 200))

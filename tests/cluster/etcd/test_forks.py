@@ -1,6 +1,7 @@
 """A cluster that began with one node keeps its data when an old or empty disk could form a group."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from aetcd import rpc
@@ -13,6 +14,7 @@ from fixtures.waiting import wait_until
 from splitrank.admin.epoch_numbers import save_epoch
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import EMPTY_HEAD, ShardLog
+from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
@@ -295,3 +297,26 @@ async def test_recovery_with_one_lost_and_one_old_disk_keeps_no_replaced_version
         await cluster.wait_until_healthy()
         assert await cluster.stores.control.get_value("key") is None
         assert await read_manifest(cluster.stores.control, 2) in (None, published)
+
+
+async def test_member_saves_no_record_to_a_volume_that_hides_its_directory(tmp_path, monkeypatch):
+    fetch_position, save_members = EtcdGroup.fetch_members_position, EtcdProcess.save_members
+    hidden_position, saved_positions = (1, 2**40), []
+
+    async def mount_volume(group, members):
+        monkeypatch.setattr(EtcdGroup, "fetch_members_position", fetch_position)
+        directory = Path(group._config.data_directory, "store", "group-0")
+        directory.rename(tmp_path / "hidden")
+        directory.mkdir()
+        return hidden_position
+
+    def record_position(process, members, position=(0, 0)):
+        saved_positions.append(position)
+        save_members(process, members, position)
+
+    monkeypatch.setattr(EtcdGroup, "fetch_members_position", mount_volume)
+    monkeypatch.setattr(EtcdProcess, "save_members", record_position)
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        await wait_until((tmp_path / "hidden").exists)
+        await wait_until(lambda: sum(map(any, saved_positions)) >= len(cluster.configs))
+    assert hidden_position not in saved_positions

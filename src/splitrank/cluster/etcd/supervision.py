@@ -128,6 +128,7 @@ class MemberSupervisor:
         self._is_stopping = False
         self._new_learner_id = 0  # From a rebuild until etcd's first start is monitored.
         self._has_slow_commit = asyncio.Event()
+        self._is_same_directory: Callable[[], bool] = lambda: False  # Valid while the member is monitored.
         self._retry_time = self._leader_time = self._listed_time = self._change_time = 0.0
         self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
         self._end_outage()
@@ -530,9 +531,15 @@ class MemberSupervisor:
     async def _wait_for_directory_change(self) -> None:
         """Stop the member once a volume hides its directory, or its files would be written to that volume."""
         with self._process.hold_directory() as is_same_directory:
+            self._is_same_directory = is_same_directory
             while not self._process.directory.exists() or is_same_directory():
                 await sleep_until_tick(_MONITOR_INTERVAL_SECONDS)
         self._set_state("stop: the data directory was replaced", logging.ERROR)
+
+    async def _save_record(self, save: Callable[..., None], *arguments: object) -> None:
+        """A record of the running member would make the member on a newly mounted volume unusable."""
+        if self._is_same_directory():
+            await asyncio.to_thread(save, *arguments)
 
     async def _kill_when_hung(self) -> float:
         def get_progress() -> object:
@@ -661,7 +668,7 @@ class MemberSupervisor:
         saved_mark = self._group.voter_mark
         if not saved_mark or replace(saved_mark, created_at=mark.created_at) != mark:
             await self._group.commit_voter_mark(mark)
-            await asyncio.to_thread(self._process.save_voter_mark, mark)
+            await self._save_record(self._process.save_voter_mark, mark)
             self._group.voter_mark = mark
 
     async def _follow_membership(self) -> float | None:
@@ -679,7 +686,7 @@ class MemberSupervisor:
         if members != self._members:
             # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
             await self._group.commit_probe()
-            await asyncio.to_thread(self._process.save_members, members)
+            await self._save_record(self._process.save_members, members)
             self._members, self._members_position, self._change_time = members, (0, 0), get_monotonic_time()
         if own_entry.is_voter and len(voter_names) > 1 and self._process.has_retained_copy:
             await asyncio.to_thread(self._process.delete_retained_copy)
@@ -702,7 +709,7 @@ class MemberSupervisor:
         if is_settled and not any(self._members_position):
             async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                 position = await self._group.fetch_members_position(members)
-            await asyncio.to_thread(self._process.save_members, members, position)
+            await self._save_record(self._process.save_members, members, position)
             self._members_position = position
         return _SLOW_POLL_SECONDS if is_settled else self._get_membership_poll_delay()
 
