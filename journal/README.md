@@ -72,6 +72,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Starting many gateways at once](gateway-start.md)
 - [IPv6, CPU quotas, segmentation errors, RSA keys and nginx](gateway-environments.md)
 - [One lease decides whether a worker may answer](freshness-lease.md)
+- [How a device shows that it has tried every gateway](failover-after-isolation.md)
+- [What shows that the store commits nothing](outage-evidence.md)
+- [The collapse in a surge, and the design of its fix](surge-collapse.md)
 
 <details><summary>Bugs</summary>
 
@@ -87,6 +90,24 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A revoked device displaced valid syncs](bug-refused-datagram-priority.md)
 - [A refused UDP port delayed the next sync](bug-refused-udp-port.md)
 - [Short sessions never left an isolated node](bug-short-sessions-keep-stale-gateway.md)
+- [Some errors of the admin API had the wrong status or no JSON](bug-admin-errors-misreported.md)
+- [Concurrent revocations and erasures collapsed](bug-concurrent-commands-collapse.md)
+- [After one failover, a device stayed in another pool](bug-device-never-returns-to-pool.md)
+- [A distant gateway node answered lookups from an old catalog](bug-distant-gateway-looks-up-old-catalog.md)
+- [An expiration waited for a lost node, or for the store](bug-expiration-waits-for-a-commit.md)
+- [Gateways crashed on conda's Python, and cached no kernels on a Kubernetes volume](bug-gateway-start-on-other-platforms.md)
+- [A node that starts alone dates tokens by its own clock (open)](bug-isolated-node-misdates-tokens.md)
+- [A device of an isolated pool never tried the other pool](bug-isolated-pool-serves-recall.md)
+- [A gateway node deleted its credentials before it had new ones](bug-join-deletes-credentials.md)
+- [A gateway node's lookups had no lease](bug-lookups-of-any-age.md)
+- [Personal slates beyond a node's capacity delayed removals](bug-lookups-starve-removals.md)
+- [The loss of a store node stopped idle workers](bug-lost-node-stops-workers.md)
+- [The larger side of a partition served recalled items](bug-partition-serves-recalls.md)
+- [A node that a resume had removed served recalled items](bug-resumed-node-keeps-its-lease.md)
+- [A revoked gateway node could fetch a peer's snapshot](bug-revoked-node-fetches-snapshots.md)
+- [A node that started in an outage served its own clock](bug-start-in-outage-serves-own-clock.md)
+- [A store node that had not started voted for an outage](bug-unstarted-node-votes-for-outage.md)
+- [A worker leaked memory with many combinations of arms and segments](bug-variants-leak-memory.md)
 
 </details>
 
@@ -120,6 +141,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Access control](access-control.md)
 - [What the dashboard is drawn from](dashboard.md)
 - [Leads on the store and its recovery](leads-store.md)
+- [What shows that a copy is intact](file-evidence.md)
+- [What a resume keeps](resume-invariants.md)
 
 <details><summary>Bugs</summary>
 
@@ -195,6 +218,26 @@ Each page records one design decision or one bug: the problem, the options that 
 - [An undecodable record ended the processes that read it](bug-undecodable-record-crash.md)
 - [Five nodes never elected a leader after a growth](bug-unrecorded-removal-blocks-restart.md)
 - [A wrong clock shortened revocations, and dated commands](bug-wrong-clock-shortens-revocations.md)
+- [The change log keeps 2,000 of the API's changes instead of 10,000](bug-change-log-drops-api-changes.md)
+- [A node fetched files that it had refused for lack of space](bug-fetch-ignores-reserve.md)
+- [One unreadable file stopped the folds of every shard](bug-lost-file-stops-publication.md)
+- [Every node reported model version 0](bug-node-reports-version-zero.md)
+- [No node could be rebuilt once the disks had reached the reserve](bug-rebuild-stops-at-reserve.md)
+- [A corrupt disk counted as rebuilt](bug-rebuilt-disk-keeps-corrupt-files.md)
+- [A member's record was saved to a newly mounted volume](bug-record-saved-to-mounted-volume.md)
+- [A backup did not fit a disk with under 1 GiB free](bug-restore-on-small-disk.md)
+- [After a resume, four members never restarted without one](bug-resume-disables-restart-of-four.md)
+- [A resume near the upgrade from 0.4.0 expired uploads](bug-resume-during-upgrade.md)
+- [A resume could remove the only valid copy of a file](bug-resume-ignores-files.md)
+- [A resume never removed a lost node that was in no group](bug-resume-of-node-outside-groups.md)
+- [A resume skipped its check of files if the survivors answered late](bug-resume-skips-late-inventory.md)
+- [The scrubber read the page cache](bug-scrub-reads-page-cache.md)
+- [A second resume cut acknowledged uploads](bug-second-resume-loses-uploads.md)
+- [Uploads filled a small quota before any file was due](bug-small-quota-is-never-filed.md)
+- [On SQLite, `store status` ignored files, and `status` advised a restore](bug-sqlite-status-ignores-files.md)
+- [A stall was reported as damage](bug-stall-reported-as-damage.md)
+- [One stalled disk stopped a shard](bug-stalled-disk-blocks-shard.md)
+- [`store status` created a SQLite store under the wrong user](bug-status-creates-store.md)
 
 </details>
 
@@ -214,6 +257,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Private metrics](private-metrics.md)
 - [Experiments and campaigns](experiments-and-campaigns.md)
 - [Leads on learning](leads-learning.md)
+- [One Unix time for every process](majority-time.md)
 
 <details><summary>Bugs</summary>
 
@@ -254,6 +298,13 @@ Each page records one design decision or one bug: the problem, the options that 
 - [An interval with `--device-count` was too narrow](bug-uncounted-arm-interval.md)
 - [A campaign that no reader could decode](bug-undecodable-campaign.md)
 - [A clock that was ahead ended a campaign for good](bug-wrong-clock-ends-campaigns.md)
+- [The audit guessed a trial's threshold](bug-audit-guesses-voter-limit.md)
+- [A counter described the end of its session, and not its tiles](bug-counter-describes-session-end.md)
+- [One wrong clock still changed data and answers](bug-one-wrong-clock-changes-answers.md)
+- [With many counters or a fixed model, 5% of the devices won a trial](bug-settings-weaken-trials.md)
+- [Two wrong clocks of five set the epoch below lost versions](bug-two-wrong-clocks-lower-the-epoch.md)
+- [One wrong clock of three lets erased devices upload](bug-wrong-clock-admits-erased-uploads.md)
+- [One wrong clock of three removes counters from the report](bug-wrong-clock-hides-counters.md)
 
 </details>
 
@@ -274,6 +325,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Related items](related-items.md)
 - [An independent test of the catalog and device fixes of 0.5.0](independent-shop-test.md)
 - [Leads about the catalog and its files](leads-catalog.md)
+- [A product records which columns modified its price or stock](catalog-modifier-columns.md)
+- [One representation of a product](catalog-one-representation.md)
+- [One resolver for every writer](catalog-resolver.md)
 
 <details><summary>Bugs</summary>
 
@@ -371,6 +425,58 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A Wix price update dropped surcharges and discounts](bug-wix-price-drops-adjustments.md)
 - [Variations became products without a Type column](bug-woocommerce-export-without-type.md)
 - [12,800 JPY became 12.800 JPY](bug-yen-divided-by-1000.md)
+- [`--append` took a file of other sessions for a repetition](bug-append-drops-other-sessions.md)
+- [A new product's changes by SKU stayed pending in one request](bug-batched-sku-change-stays-pending.md)
+- [`catalog check` crashes if its output is ASCII](bug-check-crashes-on-ascii-output.md)
+- [Concurrent recalls stopped removals for a minute](bug-concurrent-recalls-block-catalog.md)
+- [An update cleared offers and attributes for a value that was no null object](bug-empty-cell-clears-offers.md)
+- [An expired variant stayed on sale beside a regional one](bug-expired-variant-stays-on-sale.md)
+- [A price update of a plain file or a feed shows unpublished products](bug-feed-update-publishes-hidden-product.md)
+- [A 16-bit grey PNG got a white preview](bug-grey-preview-is-white.md)
+- [A feed with versions filled the store](bug-histories-never-compacted.md)
+- [After an import, a late removal deleted a newer product](bug-import-breaks-version-order.md)
+- [An import hung when a worker was killed within its result](bug-import-hangs-after-worker-kill.md)
+- [An import left vectors of two embedding models](bug-import-mixes-embedding-versions.md)
+- [An import applied concurrent changes three times](bug-import-repeats-changes.md)
+- [An item that was sent back during an import repriced all variants](bug-import-spreads-restated-price.md)
+- [An import that regrouped variants undid their changes](bug-import-undoes-change-of-regrouped-sku.md)
+- [An import undid a removal that arrived out of order](bug-import-undoes-reordered-change.md)
+- [An order file's line number was read as the item](bug-item-number-outranks-sku.md)
+- [A large request lost a concurrent change, and misreported its own](bug-large-request-conflicts.md)
+- [A change by SKU was lost if the SKU moved between products](bug-late-change-of-moved-sku.md)
+- [A late change overrode an import that had changed no field](bug-late-change-overrides-import.md)
+- [A Merchant update of an offer changes the product whose group has that number](bug-merchant-offer-id-names-group.md)
+- [A new SKU became an alias of the only variant](bug-new-sku-becomes-alias.md)
+- [A new variant kept another variant's sale, price or stock](bug-new-variant-takes-foreign-values.md)
+- [A refund of one unit voided a purchase of three](bug-partial-refund-voids-purchase.md)
+- [A product's null kept one variant's limit](bug-product-null-keeps-variant-limit.md)
+- [An update of a product's own row neither starts nor ends its sale](bug-product-row-update-loses-sale.md)
+- [A product's sale took the dates or the price of one variant](bug-product-sale-takes-variant-dates.md)
+- [An update of quantities ignores the shop's stock policy](bug-quantity-update-ignores-stock-policy.md)
+- [A recall of a shared SKU could miss a product](bug-recall-misses-shared-sku.md)
+- [A refund's `parent_id` 1 did not name the order 0001](bug-refund-parent-without-zeros.md)
+- [An order file's refunded quantity was ignored](bug-refunded-quantity-ignored.md)
+- [A regrouped product lacked its SKUs on devices](bug-regrouped-product-lacks-skus.md)
+- [A SKU that had been an `item_id` could not be removed](bug-removal-of-former-item-id.md)
+- [A returning product made an old change of its former SKU apply again](bug-returning-product-repeats-sku-changes.md)
+- [A large sale's end delayed an expiration](bug-sale-end-delays-expiration.md)
+- [Two WooCommerce products with one SKU get each other's variations](bug-shared-parent-sku.md)
+- [Showing a hidden product restocked its sold-out variant](bug-showing-product-restocks-variant.md)
+- [A WooCommerce product that becomes simple keeps its former variations](bug-simple-product-keeps-variations.md)
+- [The SKU of a skipped row named the whole product](bug-skipped-sku-names-product.md)
+- [A change by SKU with its product's version was dropped](bug-sku-change-with-equal-version.md)
+- [An update by SKU changes the product whose ID equals that SKU](bug-sku-column-changes-other-product.md)
+- [A column of SKUs was read as `item_id`s](bug-sku-column-read-as-item-ids.md)
+- [A SKU outranked an `item_id` in orders, views and related items](bug-sku-outranks-item-id.md)
+- [A change by SKU was lost if its product's `skus` overtook an import](bug-skus-overtake-import.md)
+- [Typed values lost their meaning as text](bug-typed-values-read-as-text.md)
+- [An update deleted the other variants of a product from a request](bug-update-deletes-variants.md)
+- [The removal of a variant reached devices about 5 s late](bug-variant-removal-arrives-late.md)
+- [A variant that waited for its price was shown without one](bug-waiting-variant-shown-without-price.md)
+- [One product with many variants and regions blocked all catalog writes](bug-wide-product-blocks-catalog.md)
+- [A Wix percentage gave a price of 1699.15 JPY](bug-wix-discount-has-fraction-of-yen.md)
+- [A Wix price update drops surcharges that are all equal](bug-wix-equal-surcharges.md)
+- [A Wix update changes the wrong variant if the variants have no SKU](bug-wix-variants-without-sku.md)
 
 </details>
 
@@ -420,6 +526,11 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Unavailable items filled the library](bug-unavailable-items-fill-library.md)
 - [After an unsaved install, the Python SDK applied an old pack or a second response](bug-unsaved-install-keeps-packs.md)
 - [A cached product page lost related items after a restart](bug-withdrawals-not-stored.md)
+- [Similar tiles came from another category](bug-category-bucket-collision.md)
+- [A library with room lacked the dozen of most categories](bug-category-dozen.md)
+- [A shop could not switch to an embedding model of another dimension](bug-embedding-dimension-is-permanent.md)
+- [With many regions, libraries followed the catalog only after minutes](bug-planning-lags-with-many-regions.md)
+- [A restock in nine regions made their devices discard their libraries](bug-restock-discards-libraries.md)
 
 </details>
 
@@ -437,6 +548,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Event to new order, and the first tile](event-latency.md)
 - [The storefront's photos and dwells](storefront-state.md)
 - [Leads about devices](leads-devices.md)
+- [What a grant, a withdrawal and a logout do to each piece of state](consent-and-logout-rules.md)
+- [Confirming a code without decoding the library](product-identity.md)
 
 <details><summary>Bugs</summary>
 
@@ -485,6 +598,29 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A tile had the price of a sold-out or dearer variant](bug-variants-not-stored.md)
 - [The feed showed the item that the previous page had viewed](bug-view-forgotten-by-next-page.md)
 - [The session's WebSocket sent the shop's cookies](bug-websocket-sends-cookies.md)
+- [One name hid the product of another](bug-colliding-names.md)
+- [The dashboard's rates lagged, and it called a hung node isolated](bug-dashboard-rates-and-states.md)
+- [A dead address or connection was used forever](bug-dead-address-used-forever.md)
+- [Python 0.4.0 discarded the storage of 0.5.0](bug-downgrade-discards-storage.md)
+- [An erased slate's photos were still fetched and cached](bug-erased-slate-photos.md)
+- [An erasure deleted photos that had been fetched again](bug-erasure-deletes-refetched-photos.md)
+- [Events from before the grant of consent shaped uploads](bug-events-before-consent-in-uploads.md)
+- [A burial withholds related items before it starts](bug-future-burial-withholds-related-items.md)
+- [The marker of an interrupted erasure said too little](bug-interrupted-erasure-markers.md)
+- [An offline device shows an expired product](bug-offline-device-shows-expired-product.md)
+- [A product's old row shadowed its new one](bug-old-row-shadows-product.md)
+- [The next shopper got the previous one's personal slate](bug-previous-shoppers-personal-slate.md)
+- [Python did not find items whose identifiers share a code](bug-shared-identifier-code.md)
+- [Tiles were no longer skips after a department or a long press](bug-skips-lost-after-department-or-press.md)
+- [A SKU took the place of an equal `item_id`](bug-sku-shadows-identifier.md)
+- [SKUs and orders missed tiles outside the library](bug-skus-outside-the-library.md)
+- [The storefront kept a previous shopper's data, and lost the home feed](bug-storefront-state.md)
+- [A surface's list was empty after a refresh, or repeated its tiles](bug-surface-list-restarts.md)
+- [Tabs exceeded a campaign's daily cap](bug-tabs-exceed-daily-cap.md)
+- [A tap counted as interest in its neighbours](bug-tap-credits-neighbours.md)
+- [A surface was empty although the device held its items](bug-term-collision-empties-surface.md)
+- [A tile outside the library missed the start of its sale](bug-unheld-tile-misses-sale.md)
+- [Leaving a page just after a session lost its upload](bug-upload-lost-on-leaving.md)
 
 </details>
 
@@ -507,6 +643,12 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The simulator stays in the server's distribution](one-distribution.md)
 - [Results of release 0.1.0](results-0.1.0.md)
 - [Results of release 0.2.0](results-0.2.0.md)
+- [Review of the catalog's new writer](review-catalog-writer.md)
+- [Review of the common time, batched commands and the receipt key's check](review-clocks-and-commands.md)
+- [Did the changes to consent, counters and trials weaken a test?](review-consent-and-counters.md)
+- [Review of the changes to the file readers](review-file-readers.md)
+- [Review of product identity, library repairs and a worker's caches](review-identity-and-plans.md)
+- [Review of the evidence of an outage](review-outage-evidence.md)
 
 <details><summary>Bugs</summary>
 

@@ -111,7 +111,7 @@ class Device:
             {f"https://{node.host}:7400": node for node in nodes},
             rng.randbytes(16),
         )
-        self._gateways, self._pool_code = GatewayList(app_urls, rng), 0
+        self._gateways, self._pool_code = GatewayList(app_urls, rng), None
 
     def start_session(self):
         self._gateways.reset_order()
@@ -166,3 +166,21 @@ def test_device_retries_in_another_zone_and_leaves_its_pool_only_while_that_is_l
     for device in devices:
         device.sync_at(device.list_nodes()[0], directories)
         assert device.list_nodes()[0].pool == home
+
+
+@pytest.mark.parametrize(("home_pool", "knows_home"), [("", True), ("eu", True), ("eu", False)])
+def test_device_returns_to_an_unnamed_pool_and_to_one_that_a_restarted_worker_has_not_seen(
+    home_pool, knows_home
+):
+    nodes = home, other = (
+        NodeAddress("home", "home", pool=home_pool),
+        NodeAddress("other", "other", pool="us"),
+    )
+    directories = {node: create_directory([node], nodes=nodes if knows_home else (node,)) for node in nodes}
+    directories[home].set_live_nodes(nodes)
+    device = Device(nodes, ["https://home:7400"], Random(0))
+    device.sync_at(home, directories)
+    device.sync_at(other, directories)
+    directories[other].set_live_nodes(nodes)
+    device.sync_at(other, directories)
+    assert device.list_nodes()[0] == home

@@ -94,7 +94,9 @@ async def test_erasure_under_traffic_changes_no_version_receipt_or_count(
             *(erase_uploads(harness.config, harness.stores, [each]) for each in selected_ids),
             submit_uploads(3),
         )
-        assert counts == [Counter(upload[0] for upload in uploads if upload[0] == each) for each in selected_ids]
+        assert counts == [
+            Counter(upload[0] for upload in uploads if upload[0] == each) for each in selected_ids
+        ]
         erased_ids += selected_ids
         if rng.random() < 0.5:
             await harness.restart_aggregator()
