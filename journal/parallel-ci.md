@@ -73,3 +73,8 @@ A fourth, of 678 s on an idle machine, failed because a test killed a node befor
 | About 12 cores, before the reserved cores | 893 s | An outdated bound, and two vitest timings |
 | About 5 cores | 670 s | Two defects and one chance failure, all fixed |
 | About 3 cores, for the first minutes | **542 s** | Passed. The installation took 61 s, the upgrade tests 480 s, the main suite 458 s and the seeds 452 s |
+
+## On a machine with steal time
+
+A run of all stages at once had a load average of 230 while the host withheld 55% to 70% of the CPU time, and upgrade tests failed in its first seven minutes. Beside other work, they had failed by their 90 s timeouts too.
+The main suite and the upgrade tests now take turns, and so do the small stages. No test's limit has changed.
