@@ -141,6 +141,7 @@ build/release-%/installed:
 	$(PYTHON) -m venv --clear $(@D)/venv
 	$(@D)/venv/bin/pip install --quiet --no-compile --constraint $(@D)/source/constraints.txt $(@D)/source
 	$(@D)/venv/bin/python -m compileall -qq -j 4 $(@D)/venv/lib
+	if [ -d $(@D)/source/src/splitrank/compilation ]; then $(@D)/venv/bin/$(COMPILE_KERNELS); fi
 	touch $@
 
 .venv-lowest/installed: pyproject.toml
