@@ -121,10 +121,14 @@ async def print_report(arguments: argparse.Namespace) -> None:
         for kind in ("sync", "generator_lag")
     }
     scenario, start_time = parts[0].scenario, parts[0].start_time
-    report = {"p99_ms_by_machine": latencies} | summarize_run(scenario, result, verdict, seconds)
+    loss_seconds = {name: float(loss_time) - start_time for name, loss_time in arguments.loss}
+    fault_second = min(loss_seconds.values(), default=None)
+    if scenario.name == "power-loss":
+        fault_second = arguments.power_return and arguments.power_return - start_time
+    report = summarize_run(scenario, result, verdict, seconds, fault_second)
+    report = {"p99_ms_by_machine": latencies} | report
     if arguments.usage:
         reencoding_second = scenario.event_time - _REENCODING_LEAD_SECONDS
-        loss_seconds = {name: float(loss_time) - start_time for name, loss_time in arguments.loss}
         steady_seconds = range(seconds.start, scenario.event_time)
         events = Events(start_time, steady_seconds, seconds.stop, reencoding_second, loss_seconds)
         report["phases"] = summarize_phases(read_samples(arguments.usage), result, events)
@@ -171,6 +175,9 @@ def main() -> None:
     report.add_argument("parts", type=Path, nargs="+")
     report.add_argument("--usage", type=Path, nargs="+", help="the outputs of benchmarks.fleet.monitor")
     report.add_argument("--loss", nargs=2, action="append", default=[], metavar=("MACHINE", "UNIX_TIME"))
+    report.add_argument(
+        "--power-return", type=float, metavar="UNIX_TIME", help="default: 5 s after the slates stop"
+    )
     arguments = parser.parse_args()
     asyncio.run(arguments.run(arguments))
 

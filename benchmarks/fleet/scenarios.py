@@ -25,7 +25,8 @@ DESCRIPTIONS = {
     "power-loss": "every node loses power for 5 s",
     "site-loss": "a site is cut off from the other nodes and from the devices",
     "zone-loss": "the nodes are in three zones, and that of the store's leader falls silent",
-    "mobile": "devices have a round trip of 60 ms, and 2%% of datagrams are lost in each direction",
+    "mobile": "devices have a round trip of 60 ms, and 2%% of datagrams are lost in each direction. The "
+    "busiest machine is lost after 30 s",
 }
 TRANSPORTS = {
     "reference": {},
@@ -51,6 +52,8 @@ _MAX_BACKGROUND_P99_MS = 30_000
 _SURGE_SECONDS = 60
 _RELEASE_SURGE_SECONDS = 15
 _STEP_COUNT = 10
+_SECONDS_BEFORE_MOBILE_LOSS = 30
+_SETTLING_SECONDS = {"sync": 90, "upload": 60}  # From a loss until the latency should be as before.
 _SYNCS_PER_DEVICE_SECOND = 4.7 / 250
 
 
@@ -65,7 +68,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def event_time(self) -> int:
-        return LoadPlan(device_count=0).warmup_seconds + WINDOW_SECONDS
+        steady_seconds = _SECONDS_BEFORE_MOBILE_LOSS if self.name == "mobile" else WINDOW_SECONDS
+        return LoadPlan(device_count=0).warmup_seconds + steady_seconds
 
     def create_plan(self) -> LoadPlan:
         plan = LoadPlan(
@@ -82,7 +86,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
                     surge_rate = (self.surge_factor - 1) * self.device_count / plan.mean_session_seconds
                     surge = Surge(0, _RELEASE_SURGE_SECONDS, surge_rate, follows_release=True)
                     plan = replace(plan, surges=(surge,))
-            case "steady" | "power-loss" | "site-loss" | "zone-loss":
+            case "steady" | "site-loss":
                 plan = replace(plan, measured_seconds=70)
             case "saturation":
                 times = [start + WINDOW_SECONDS * step for step in range(_STEP_COUNT + 1)]
@@ -101,7 +105,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
             case "udp-blocked":
                 plan = replace(plan, udp_blocking_time=start)
             case "mobile":
-                plan = replace(plan, round_trip_seconds=0.06, loss_fraction=0.02)
+                plan = replace(plan, round_trip_seconds=0.06, loss_fraction=0.02, measured_seconds=150)
         return replace(plan, measured_seconds=self.seconds or plan.measured_seconds)
 
 
@@ -154,6 +158,42 @@ def _get_recovery_seconds(result: LoadResult, seconds: range, kind: str = "sync"
     is_normal = [result.get_latency_ms(kind, range(each, each + 1)) <= MAX_SLATE_P99_MS for each in seconds]
     indexes = range(len(seconds) - WINDOW_SECONDS + 1)
     return next((index for index in indexes if all(is_normal[index : index + WINDOW_SECONDS])), math.inf)
+
+
+def _get_lasting_recovery_seconds(result: LoadResult, seconds: range) -> float:
+    """Like `_get_recovery_seconds`, but every later window of WINDOW_SECONDS must meet the bound too."""
+    start_index = 0
+    for index in range(len(seconds) - WINDOW_SECONDS + 1):
+        if not result.get_latency_ms("sync", seconds[index : index + WINDOW_SECONDS]) <= MAX_SLATE_P99_MS:
+            start_index = index + 1
+    return start_index + _get_recovery_seconds(result, seconds[start_index:])
+
+
+def _summarize_power_loss(result: LoadResult, seconds: range, return_second: float | None) -> dict[str, Any]:
+    """By default, the power returns POWER_LOSS_SECONDS after the last second of slates before the outage."""
+    if return_second is None:
+        silent_seconds = (each for each in seconds if not result.counts.get("slate", {}).get(each))
+        return_second = next(silent_seconds, seconds.stop) - 1 + POWER_LOSS_SECONDS
+    since_return = range(int(return_second), seconds.stop)
+    return {
+        "power_return_s": since_return.start,
+        "first_normal_s": _get_recovery_seconds(result, since_return),
+        "recovery_s": _get_lasting_recovery_seconds(result, since_return),
+    }
+
+
+def _summarize_loss(result: LoadResult, seconds: range, loss_second: int) -> dict[str, Any]:
+    before, since_loss = range(seconds.start, loss_second), range(loss_second, seconds.stop)
+    return {
+        "loss_s": loss_second,
+        "max_wait_s": {
+            kind: result.get_latency_ms(kind, since_loss[:-15], 1) / 1000 for kind in _SETTLING_SECONDS
+        },
+        "p99_ms_before_and_settled": {  # A request that a loss delays may have started before it.
+            kind: [result.get_latency_ms(kind, each) for each in (before[:-2], since_loss[settling_seconds:])]
+            for kind, settling_seconds in _SETTLING_SECONDS.items()
+        },
+    }
 
 
 def _summarize_backlog(scenario: Scenario, result: LoadResult, end_second: int) -> dict[str, float]:
@@ -222,7 +262,9 @@ def _list_misses(scenario: Scenario, result: LoadResult, verdict: Verdict, secon
     return [name for name, is_met in conditions.items() if not is_met]
 
 
-def _summarize_event(scenario: Scenario, result: LoadResult, seconds: range) -> dict[str, Any]:
+def _summarize_event(
+    scenario: Scenario, result: LoadResult, seconds: range, fault_second: float | None
+) -> dict[str, Any]:
     since_event = range(scenario.event_time, seconds.stop)
     match scenario.name:
         case "capacity":
@@ -255,18 +297,20 @@ def _summarize_event(scenario: Scenario, result: LoadResult, seconds: range) -> 
         case "udp-blocked":  # Every device has probed HTTPS after a minute.
             return {"fallback_syncs_per_s": round(result.get_rate("slate", since_event[_SURGE_SECONDS:]))}
         case "power-loss":
-            return {"recovery_s": _get_recovery_seconds(result, since_event[POWER_LOSS_SECONDS:])}
-        case "site-loss" | "zone-loss":
-            return {
-                "max_wait_s": {
-                    kind: result.get_latency_ms(kind, since_event[:-15], 1) / 1000
-                    for kind in ("sync", "upload")
-                }
-            }
+            return _summarize_power_loss(result, seconds, fault_second)
+        case "site-loss" | "zone-loss" | "mobile":
+            return _summarize_loss(result, seconds, int(fault_second or scenario.event_time))
     return {}
 
 
-def summarize_run(scenario: Scenario, result: LoadResult, verdict: Verdict, seconds: range) -> dict[str, Any]:
+def summarize_run(
+    scenario: Scenario,
+    result: LoadResult,
+    verdict: Verdict,
+    seconds: range,
+    fault_second: float | None = None,
+) -> dict[str, Any]:
+    """`fault_second` is that of the first machine's loss, or in `power-loss` that of the power's return."""
     misses, windows = _list_misses(scenario, result, verdict, seconds), list(_split_windows(seconds))
     return {
         **msgspec.structs.asdict(replace(scenario, seconds=len(seconds))),
@@ -289,7 +333,7 @@ def summarize_run(scenario: Scenario, result: LoadResult, verdict: Verdict, seco
         "checked_upload_count": verdict.details["acknowledged_upload_count"],
         "violations": {name: check.examples[:2] for name, check in verdict.checks.items() if check.examples},
         "wrong_answers": result.wrong_answers,
-        **_summarize_event(scenario, result, seconds),
+        **_summarize_event(scenario, result, seconds, fault_second),
         "misses": misses,
         "is_well_served": not misses,
     }

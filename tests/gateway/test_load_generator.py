@@ -1,6 +1,7 @@
 """The benchmarks' load generator against a real node. Each of its parameters must have an effect."""
 
 import asyncio
+import math
 import shutil
 import subprocess
 import time
@@ -136,3 +137,27 @@ def test_verdict_includes_tiles_and_every_window(slow_seconds, valid_count, fall
     verdict = Verdict({}, {"safety_violation_count": 0}, [], {"acknowledged_upload_count": 0})
     report = summarize_run(Scenario(name="steady", device_count=1), result, verdict, seconds)
     assert report["misses"] == expected_misses
+
+
+@pytest.mark.parametrize(
+    ("slow_seconds", "return_second", "expected_seconds"),
+    [
+        (range(101, 130), 107.4, (107, 23, 23)),
+        ([*range(101, 130), *range(180, 210)], 107.4, (107, 23, 103)),
+        ([*range(101, 130), *range(235, 240)], 107.4, (107, 23, math.inf)),
+        (range(101, 130), None, (106, 24, 24)),
+    ],
+)
+def test_recovery_counts_from_the_return_of_power_until_the_last_overload(
+    slow_seconds, return_second, expected_seconds
+):
+    seconds, result = range(75, 240), LoadResult()
+    for second in seconds:
+        result.add_latency("sync", second, 2 if second in slow_seconds else 0.01)
+        result.add_count("slate", second, int(second not in range(102, 120)))
+    verdict = Verdict({}, {"safety_violation_count": 0}, [], {"acknowledged_upload_count": 0})
+    scenario = Scenario(name="power-loss", device_count=1)
+    report = summarize_run(scenario, result, verdict, seconds, return_second)
+    assert (report["power_return_s"], report["first_normal_s"], report["recovery_s"]) == expected_seconds
+    report = summarize_run(replace(scenario, name="zone-loss"), result, verdict, seconds, 101)
+    assert (report["loss_s"], report["p99_ms_before_and_settled"]["sync"][0]) == (101, 10)
