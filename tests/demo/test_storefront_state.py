@@ -34,6 +34,41 @@ INSTRUMENT_PAGE = """{
   window.openedNames = [];
   indexedDB.open = (name, version) => (openedNames.push(name), openDatabase(name, version));
 }"""
+CANCEL_RELOADS = """() => {
+  Object.assign(window, { reloadCount: 0, changedKeys: [] });
+  navigation.addEventListener("navigate", (event) => (reloadCount++, event.preventDefault()));
+  addEventListener("storage", ({ key }) => changedKeys.push(key));
+}"""
+# A replacement lists the caches after it has the new token, and before it stores that.
+PAUSE_REPLACEMENT = """() => {
+  const resumed = new Promise((resolve) => (window.resumeReplacement = resolve));
+  const listCaches = caches.keys.bind(caches);
+  window.isPaused = false;
+  caches.keys = () => ((isPaused = true), resumed.then(listCaches));
+}"""
+# Each process has a copy of `localStorage`. With `isStale`, the erasure ends before that copy is updated.
+PAUSE_ERASURE = """async () => {
+  const { Device } = await import("/splitrank.js");
+  const [{ getItem }, send] = [Storage.prototype, fetch];
+  window.fetchedUrls = [];
+  window.fetch = (url, options) => (fetchedUrls.push(url), send(url, options));
+  Device.prototype.reset = () => new Promise((resolve) => {
+    const entries = { ...localStorage };
+    window.resumeErasure = async (isStale) => {
+      if (isStale) Storage.prototype.getItem = (key) => entries[key] ?? null;
+      resolve();
+      await new Promise((resolve) => setTimeout(resolve));
+      Storage.prototype.getItem = getItem;
+    };
+  });
+}"""
+EXPOSE_DEVICE = """async () => {
+  const { prototype } = (await import("/splitrank.js")).Device;
+  const { getStatus } = prototype;
+  prototype.getStatus = function () { return getStatus.call((window.device = this)) };
+  dispatchEvent(new Event("change"));
+}"""
+IS_REQUEST_SENT = "device.client.runner.options.fetch('/storefront.css', {}).then(() => true, () => false)"
 DATABASE_NAMES = [
     "splitrank",
     "splitrank/photos",
@@ -137,6 +172,72 @@ async def test_new_device_while_the_page_opens_sends_no_upload_of_the_old_one(co
     assert await page.evaluate("localStorage.identity") != old_identity
     await finish_long_session(page)
     await check_nothing_is_uploaded(page)
+
+
+async def open_tab_without_reloads(context):
+    """The tab counts and cancels its reloads, so it stays in the state in which a slow reload leaves it."""
+    page = await open_tab(context)
+    await page.evaluate(CANCEL_RELOADS)
+    return page
+
+
+async def wait_for_reloads(pages):
+    """Return the reload count of each page, after it has handled every earlier `storage` event."""
+    for page in pages:
+        await page.wait_for_function("() => reloadCount > 0")
+    other_page = await pages[0].context.new_page()
+    await other_page.goto("/storefront.css")
+    await other_page.evaluate("localStorage.marker = 1")
+    for page in pages:
+        await page.wait_for_function("() => changedKeys.includes('marker')")
+    return [await page.evaluate("reloadCount") for page in pages]
+
+
+async def test_new_device_reloads_each_tab_once(context):
+    pages = [await open_tab_without_reloads(context) for _ in range(2)]
+    await pages[0].click("#reset")
+    assert await wait_for_reloads(pages) == [1, 1]
+
+
+async def test_tabs_that_reach_the_server_at_once_replace_the_identity_once(context):
+    pages = [await open_tab_without_reloads(context) for _ in range(2)]
+    for page in pages:
+        await page.evaluate(PAUSE_REPLACEMENT)
+    await pages[0].click("#reset")
+
+    async def is_every_tab_waiting():
+        paused_count = sum([await page.evaluate("isPaused") for page in pages])
+        return paused_count + len((await pages[0].evaluate("navigator.locks.query()"))["pending"]) == 2
+
+    await wait_until(is_every_tab_waiting)
+    for page in pages:
+        await page.evaluate("resumeReplacement()")
+    await wait_for_reloads(pages)
+    assert sum([await page.evaluate("changedKeys.includes('identity')") for page in pages]) == 1
+
+
+@pytest.mark.parametrize("is_storage_stale", [False, True])
+async def test_tab_that_erases_after_the_replacement_starts_no_second_one(context, is_storage_stale):
+    page, slow_page = [await open_tab_without_reloads(context) for _ in range(2)]
+    await slow_page.evaluate(PAUSE_ERASURE)
+    await page.evaluate(PAUSE_REPLACEMENT)
+    await page.click("#reset")
+    await slow_page.wait_for_function("() => 'resumeErasure' in window")
+    await page.evaluate("resumeReplacement()")
+    await wait_for_reloads([page, slow_page])
+    entries = await slow_page.evaluate("({ ...localStorage })")
+    await slow_page.evaluate("(isStale) => resumeErasure(isStale)", is_storage_stale)
+    assert await slow_page.evaluate("({ ...localStorage })") == entries
+    assert "identity" not in await slow_page.evaluate("fetchedUrls")
+
+
+async def test_tab_sends_no_request_with_a_replaced_token(context):
+    page = await open_tab_without_reloads(context)
+    await page.evaluate(EXPOSE_DEVICE)
+    assert await page.evaluate(IS_REQUEST_SENT)
+    await page.click("#reset")
+    await wait_for_reloads([page])
+    assert not await page.evaluate(IS_REQUEST_SENT)
 
 
 async def navigate_away(page, is_cached):

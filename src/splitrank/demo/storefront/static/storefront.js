@@ -1,7 +1,7 @@
 // Connects the SDK to the feed and to the panel beside it. Catalog text is only ever assigned as text.
 
 import { FeedView } from "./feed-view.js";
-import { DeviceReset, isResetPending, loadIdentity } from "./identity.js";
+import { DeviceReset, isTokenRetired, loadIdentity } from "./identity.js";
 import { BrowserPhotoStore, Device, IndexedDbStorage, PhotoCache, decodeRequest } from "./splitrank.js";
 import { followConsent, hasContinuousConsent, isSwitchOn } from "./switches.js";
 
@@ -48,7 +48,7 @@ function formatField([name, value]) {
 
 /** The SDK's only way to the network: it fails in the tunnel, and otherwise shows the request. */
 async function fetchVisibly(url, options) {
-  if (!isOnline() || isResetPending()) throw new TypeError("the device is offline");
+  if (!isOnline() || isTokenRetired()) throw new TypeError("the device is offline");
   if (!options.body) return fetch(url, options);
   const entry = getElement("request-template").content.firstElementChild.cloneNode(true);
   const summary = `${new Date().toLocaleTimeString()} · POST ${new URL(url).pathname} · ${options.body.length} bytes`;
