@@ -258,6 +258,7 @@ class EtcdClient:
         try:
             while not (await asyncio.wait([attempt], timeout=_HEDGE_DELAY_SECONDS))[0]:
                 status = await member.get_status()
+                raft_term = raft_term or status.raftTerm  # It is 0 before the store's first read or commit.
                 if not status.leader or status.raftTerm != raft_term:
                     break
             cause = attempt.result() if attempt.done() else "the leader changed"
