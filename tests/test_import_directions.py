@@ -107,3 +107,9 @@ def test_only_the_compiler_process_imports_numba():
     program = f"import sys, {modules}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", program], text=True).split()
     assert not {"numba", "llvmlite"} & set(loaded)
+
+
+def test_no_process_of_a_node_imports_scipy_at_its_start():
+    modules = ["cli.main", "cluster.supervisor", "cluster.control", "cluster.follower", "gateway.worker"]
+    program = "".join(f"import splitrank.{name};" for name in modules) + "import sys; print(*sys.modules)"
+    assert "scipy" not in subprocess.check_output([sys.executable, "-c", program], text=True).split()

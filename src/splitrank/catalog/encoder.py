@@ -15,11 +15,11 @@ from dataclasses import dataclass
 from functools import cache, lru_cache
 from itertools import compress
 from statistics import median_low
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from scipy import sparse
 
 from splitrank.catalog.item import CatalogItem, DescribedItem
 from splitrank.model.weights import FEATURE_SCHEMA
@@ -36,6 +36,9 @@ from splitrank.protocol.items import (
     compute_price_bucket,
     pack_vectors,
 )
+
+if TYPE_CHECKING:
+    from scipy import sparse  # It takes 0.2 s to load, and no gateway worker encodes.
 
 _SAMPLE_SIZE = 50_000
 _BATCH_SIZE = 20_000
@@ -221,8 +224,9 @@ def _extract_style_tokens(item: DescribedItem) -> set[str]:
     return tokenize_text(item.title) - _tokenize_name(item.category) - _tokenize_name(item.brand)
 
 
-def _build_token_matrix(items: Sequence[DescribedItem], vocabulary: dict[str, int]) -> sparse.csr_array:
+def _build_token_matrix(items: Sequence[DescribedItem], vocabulary: dict[str, int]) -> "sparse.csr_array":
     """Return a 1 for each of `_extract_style_tokens`. Titles differ, but their words repeat."""
+    from scipy import sparse
 
     @cache
     def pack_columns(text: str) -> bytes:
@@ -253,6 +257,8 @@ def _fit_token_vectors(
 
     The first makes words that occur together similar. The second keeps a shared rare word visible.
     """
+    from scipy import sparse
+
     counts = Counter(token for item in sample for token in _extract_style_tokens(item))
     repeated_tokens = [token for token, count in counts.items() if count > 1]
     tokens = sorted(repeated_tokens, key=lambda token: (-counts[token], token))[:_MAX_VOCABULARY_SIZE]
@@ -275,7 +281,7 @@ def _fit_shop_projection(
 
 
 def _fit_components(
-    matrix: Matrix | sparse.csr_array, categories: NDArray[np.intp], rng: np.random.Generator
+    matrix: "Matrix | sparse.csr_array", categories: NDArray[np.intp], rng: np.random.Generator
 ) -> Matrix:
     """Return a randomly rotated basis of the principal subspace of the variance within categories."""
     basis = rng.standard_normal((matrix.shape[1], VECTOR_DIMENSION), np.float32)

@@ -19,6 +19,7 @@ SPACES_KEY = "catalog/spaces"  # Changes with the head's list of feature spaces;
 # The revision that one attempt may commit. See journal/confirmed-exposure.md.
 _CLAIM_KEY = "catalog/claimed-revision"
 COMMIT_LEASE_KEY = "catalog/leases/commit"
+MAINTENANCE_LEASE_KEY = "catalog/leases/maintenance"
 REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
 FORMAT_VERSION = 7  # Covers the head and every blob that it refers to.
 # Subsets of FORMAT_VERSION. A head keeps one until it needs more, so that changes reach the nodes of the

@@ -4,14 +4,16 @@ Time is linear in the input, and memory is bounded by batches. journal/related-i
 """
 
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import sparse
 
 from splitrank.catalog.encoder import tokenize_text
 from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
+
+if TYPE_CHECKING:
+    from scipy import sparse  # It takes 0.2 s to load, and no gateway worker relates items.
 
 MAX_DISTANCE = 8
 _PSEUDO_COUNT = 20  # Keeps two items with one common sequence each from looking identical.
@@ -45,6 +47,8 @@ def join_pairs(parts: Sequence[Pairs]) -> Pairs:
 
 def sum_pairs(pairs: Pairs, item_count: int) -> Pairs:
     """Add the weights of equal pairs."""
+    from scipy import sparse
+
     first = pairs.sources.min(initial=item_count)
     shape = pairs.sources.max(initial=first) + 1 - first, item_count
     return _list_pairs(
@@ -52,7 +56,7 @@ def sum_pairs(pairs: Pairs, item_count: int) -> Pairs:
     )
 
 
-def _list_pairs(matrix: sparse.csr_array, first_source: int) -> Pairs:
+def _list_pairs(matrix: "sparse.csr_array", first_source: int) -> Pairs:
     entries = matrix.tocoo()
     return Pairs(entries.row.astype(np.intp) + first_source, entries.col.astype(np.intp), entries.data)
 
@@ -107,6 +111,8 @@ def compare_titles(titles: Sequence[str], target_factors: NDArray[np.floating], 
     A frequent word counts only within groups of consecutive titles that have it, so `titles` should be
     sorted with similar items together.
     """
+    from scipy import sparse
+
     vocabulary: dict[str, int] = {}
     entries = [
         (index, vocabulary.setdefault(token, len(vocabulary)))

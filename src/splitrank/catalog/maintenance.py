@@ -18,6 +18,7 @@ from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import (
     FORMAT_VERSION,
     HEAD_KEY,
+    MAINTENANCE_LEASE_KEY,
     REBUILD_LEASE_KEY,
     CatalogHead,
     can_raise_format,
@@ -55,7 +56,6 @@ _EXPIRATION_INTERVAL_SECONDS = 1.0  # Dates are whole seconds.
 _TIMER_MARGIN_SECONDS = 0.01
 _MARKERS_PER_COLLECTION = 10_000
 _FILING_RETRY_SECONDS = 60.0  # A failed attempt may have sent the whole blob.
-MAINTENANCE_LEASE_KEY = "catalog/leases/maintenance"
 
 logger = logging.getLogger(__name__)
 

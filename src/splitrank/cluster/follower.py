@@ -8,8 +8,7 @@ from splitrank.access.records import REVISIONS_KEY
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.announcements import ANNOUNCEMENT_KEY, PROGRESS_PREFIX
 from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
-from splitrank.catalog.head import HEAD_KEY
-from splitrank.catalog.maintenance import MAINTENANCE_LEASE_KEY
+from splitrank.catalog.head import HEAD_KEY, MAINTENANCE_LEASE_KEY
 from splitrank.cluster.chunk_sharing import ChunkSharer
 from splitrank.cluster.node_clock import publish_node_correction, save_node_correction
 from splitrank.cluster.peers import serve_peers

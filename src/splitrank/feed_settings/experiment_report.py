@@ -8,7 +8,6 @@ from statistics import NormalDist
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import chdtrc
 
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import ArmAssigner, Experiment
@@ -165,6 +164,8 @@ def create_report(
         statistic = (
             (sizes - fractions * device_count) ** 2 / np.maximum(fractions * device_count, 1e-9)
         ).sum()
+        from scipy.special import chdtrc  # Loading it would delay each start of a node by 0.1 s.
+
         p_value = float(chdtrc(max(int(np.count_nonzero(fractions)) - 1, 1), statistic))
         if p_value < SAMPLE_RATIO_LEVEL:
             warnings.append(

@@ -4,7 +4,6 @@ from collections.abc import Mapping, Sequence
 from statistics import NormalDist
 
 import msgspec
-from scipy.optimize import brentq
 
 from splitrank.privacy.counters import TileOutcome
 from splitrank.privacy.sampling import PROBABILITY_BITS, compute_keep_threshold
@@ -26,6 +25,8 @@ def estimate_rate(
 
     The interval inverts a score test, like Wilson's. The result is None if the latter may be only noise.
     """
+    from scipy.optimize import brentq  # Loading it would delay each start of a node by 0.3 s.
+
     hit_share, base_share = (1 - each / _OUTCOME_COUNT for each in (min_outcome, min_base_outcome))
     groups, hit_count, base_count = [], 0.0, 0.0
     for epsilon, counts in counts_by_epsilon.items():
