@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -140,6 +141,7 @@ class EtcdProcess:
         self._group_index = group_index
         self._process: asyncio.subprocess.Process | None = None
         self._log_task: tuple[object, asyncio.Future[RaftLog | None]] | None = None
+        self._scan_executor = ThreadPoolExecutor(1, "raft-log")
         self.directory = get_group_directory(config, group_index)
         self._members_path = self.directory / "members.json"
         # Exists until the members of a reseeded log are recorded. Not empty if the reseed may lose writes.
@@ -183,7 +185,10 @@ class EtcdProcess:
             await asyncio.wait([earlier_task[1]])
         stamp = [(path, get_file_stamp(path)) for path in list_segments(self.directory)]
         if self._log_task is None or (self._log_task is earlier_task and earlier_task[0] != stamp):
-            self._log_task = stamp, asyncio.ensure_future(asyncio.to_thread(read_raft_log, self.directory))
+            # The default threads yield to the node's other processes, which a start of etcd cannot wait for.
+            executor = None if self.is_running else self._scan_executor
+            scan = asyncio.get_running_loop().run_in_executor(executor, read_raft_log, self.directory)
+            self._log_task = stamp, scan
         return await asyncio.shield(self._log_task[1])
 
     def _load_members_file(self) -> _MembersFile:
