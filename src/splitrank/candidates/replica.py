@@ -1,7 +1,7 @@
 """A read-only copy of the catalog that follows the store."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -112,6 +112,15 @@ class CatalogReplica(KeyFollower):
             group.create_task(self._expire_offers())
             group.create_task(self._announcements.run())
             await super().run()
+
+    async def preload_blobs(self, blobs: Iterable[BlobReference]) -> None:
+        """Verify cached blobs until the first head is read. Only those that it names are kept and served."""
+        for blob in blobs:
+            async with self._adoption_lock:
+                if self._has_head or self.head:
+                    return
+                with suppress(SplitRankError, *DECODING_ERRORS):
+                    await self._builder.preload_segment(blob)
 
     def export_state(self) -> object:
         return self.head, dict(self._small_blobs.chunks)

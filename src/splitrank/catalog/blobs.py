@@ -11,7 +11,7 @@ import math
 import mmap
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
@@ -34,6 +34,7 @@ from splitrank.environment import get_environment, get_monotonic_time, get_rando
 from splitrank.errors import SplitRankError
 from splitrank.files.client import FileStore
 from splitrank.files.holders import FileLostError
+from splitrank.runtime.files import get_file_stamp, sync_directory
 from splitrank.runtime.resources import get_core_count
 from splitrank.store.interface import (
     CorruptRecordError,
@@ -130,6 +131,7 @@ class BlobStore:
         self._cache_directory = cache_directory
         self.is_urgent = False  # While true, no download that this instance runs or waits for is paced.
         self._late_calls: list[asyncio.Future[Any]] = []  # Those on the cache that have timed out.
+        self._synced_stamps: set[object] = set()  # Of the cached files that `sync_cache` has made durable.
 
     @asynccontextmanager
     async def delete_uncommitted_blobs(self) -> AsyncIterator[set[BlobReference]]:
@@ -237,6 +239,12 @@ class BlobStore:
             if lock_file:
                 lock_file.close()
 
+    async def get_cached_blob(self, reference: BlobReference) -> memoryview | None:
+        """Like `get_blob`, but return None instead of reading the store."""
+        with await self._lock_download(reference) or nullcontext():
+            content = await self._call_cache(self._map_cached_file, reference)
+        return memoryview(content) if content else None
+
     async def is_blob_lost(self, reference: BlobReference) -> bool:
         """Return whether the store lacks the blob, whatever the cache has. It may have just been replaced."""
         try:
@@ -247,8 +255,7 @@ class BlobStore:
         return False
 
     async def prefetch_blob(self, reference: BlobReference) -> None:
-        path = self._cache_directory / f"{reference.digest}.blob"
-        if reference.size >= _MIN_CONCURRENT_BYTES and not path.exists():
+        if reference.size >= _MIN_CONCURRENT_BYTES and not self._get_cache_path(reference).exists():
             await self.get_blob(reference)
 
     def prune_cache(self, references: Collection[BlobReference], min_age_seconds: float) -> None:
@@ -259,6 +266,22 @@ class BlobStore:
                 age_seconds = abs(get_unix_time() - path.stat().st_mtime)
                 if path.name.partition(".")[0] not in digests and age_seconds >= min_age_seconds:
                     path.unlink()
+
+    def sync_cache(self, references: Collection[BlobReference]) -> None:
+        """Make the cached files of `references` durable, so that no download follows a power loss."""
+        stamps: set[object] = set()
+        for reference in references:
+            path = self._get_cache_path(reference)
+            with suppress(OSError):  # The next call tries again.
+                if (stamp := get_file_stamp(path)) and stamp not in self._synced_stamps:
+                    with path.open("rb") as file:
+                        os.fsync(file.fileno())
+                    sync_directory(self._cache_directory)
+                stamps.add(stamp)
+        self._synced_stamps = stamps
+
+    def _get_cache_path(self, reference: BlobReference) -> Path:
+        return self._cache_directory / f"{reference.digest}.blob"
 
     async def _call_cache(
         self, function: Callable[..., _Result], reference: BlobReference, *arguments: object
@@ -345,7 +368,7 @@ class BlobStore:
 
     def _map_cached_file(self, reference: BlobReference) -> mmap.mmap | None:
         """A store node needs no cached file if it has a copy of the blob's file."""
-        paths = [self._cache_directory / f"{reference.digest}.blob"]
+        paths = [self._get_cache_path(reference)]
         if reference.size >= self.min_file_bytes:
             with suppress(OSError):
                 paths[:0] = self._files.list_local_paths(get_file_key(reference.name))
@@ -357,7 +380,7 @@ class BlobStore:
         return None
 
     def _write_cached_file(self, reference: BlobReference, content: bytes | mmap.mmap) -> None:
-        """No fsync: every load verifies the file, and a large one would delay the store's own fsync."""
+        """No fsync, for which the caller would wait: every load verifies the file. See `sync_cache`."""
         temporary_path = self._cache_directory / f"{reference.digest}.{get_random().randbytes(4).hex()}"
         try:
             self._cache_directory.mkdir(parents=True, exist_ok=True)

@@ -125,6 +125,11 @@ async def run_catalog_maintenance(
         if head := await poll_head(store):
             await asyncio.to_thread(blobs.prune_cache, head.list_blobs(), REPLACED_BLOB_TIMEOUT_SECONDS)
 
+    async def sync_cache() -> None:
+        """A store node's large blobs are durable files of the store, and a sync would delay its etcd."""
+        if head := await poll_head(store):
+            await asyncio.to_thread(blobs.sync_cache, head.index)
+
     async def prefetch_source() -> None:
         """Otherwise a node downloads it when it takes over a lost node's changes, and so is busiest."""
         nonlocal prefetched_blobs
@@ -161,7 +166,9 @@ async def run_catalog_maintenance(
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_repeat_step(prune_cache))
-        if not config.is_gateway_node:
+        if config.is_gateway_node:
+            tasks.create_task(_repeat_step(sync_cache))
+        else:
             tasks.create_task(_repeat_step(prefetch_source))
             tasks.create_task(_repeat_step(migrate_catalog))
             tasks.create_task(_repeat_step(lead_maintenance))

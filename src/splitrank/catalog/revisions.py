@@ -116,6 +116,11 @@ class RevisionBuilder:
     async def load_segment(self, blob: BlobReference) -> Segment:
         return await self._load_blob(blob, decode_segment)
 
+    async def preload_segment(self, blob: BlobReference) -> None:
+        """Load it only if this node's disk has it."""
+        if content := await self.blobs.get_cached_blob(blob):
+            self._decoded[blob] = await asyncio.to_thread(decode_segment, content)
+
     async def load_view(self, head: CatalogHead) -> CatalogView:
         return CatalogView([await self.load_segment(blob) for blob in head.index])
 

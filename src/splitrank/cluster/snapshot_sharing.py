@@ -48,6 +48,7 @@ from splitrank.gateway.startup_snapshot import (
     decode_snapshot,
     encode_snapshot,
     get_disk_path,
+    read_snapshot,
 )
 from splitrank.membership.clocks import MajorityClock
 from splitrank.membership.placement import get_group_directory, get_group_nodes
@@ -91,13 +92,6 @@ _SendRequest = Callable[[NodeAddress, str], Awaitable[tuple[int, _Response | Non
 class _Offer(NamedTuple):
     snapshot: StartupSnapshot
     node: NodeAddress
-
-
-def _read_snapshot(path: Path) -> StartupSnapshot | None:
-    try:
-        return decode_snapshot(path.read_bytes())
-    except OSError:
-        return None
 
 
 def _generate_proofs(config: NodeConfig, client_name: str, server_name: str) -> Iterator[str]:
@@ -176,7 +170,7 @@ class SnapshotServer:
             raise web.HTTPUnauthorized(text=str(error)) from error
         if self._feed.get_live_read():
             raise web.HTTPConflict(text="this node reads the store")
-        snapshot = await asyncio.to_thread(_read_snapshot, get_snapshot_path(self._config))
+        snapshot = await asyncio.to_thread(read_snapshot, get_snapshot_path(self._config))
         if snapshot and not self._authenticator and all(node.name != client_name for node in snapshot.nodes):
             raise web.HTTPForbidden(text=f"{client_name!r} was not registered before the outage")
         return snapshot
@@ -264,8 +258,8 @@ class SnapshotFetcher:
 
     async def _select_offer(self, send_request: _SendRequest) -> _Offer | None:
         config, start_time = self._config, get_monotonic_time()
-        own = await asyncio.to_thread(_read_snapshot, get_snapshot_path(config))
-        saved = await asyncio.to_thread(_read_snapshot, get_disk_path(config))
+        own = await asyncio.to_thread(read_snapshot, get_snapshot_path(config))
+        saved = await asyncio.to_thread(read_snapshot, get_disk_path(config))
         known_snapshots = [each for each in (own, saved) if each]
         nodes = self._select_nodes(known_snapshots[0].nodes if known_snapshots else ())
         responses = await asyncio.gather(*(send_request(node, _SNAPSHOT_PATH) for node in nodes))

@@ -5,7 +5,7 @@ The workers' side is here. `cluster/snapshot_sharing.py` decides which snapshot 
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, NoReturn, Protocol
 
@@ -69,6 +69,21 @@ def decode_snapshot(encoded: bytes) -> StartupSnapshot | None:
 
 def get_disk_path(config: NodeConfig) -> Path:
     return config.data_directory / _FILE_NAME
+
+
+def read_snapshot(path: Path) -> StartupSnapshot | None:
+    try:
+        return decode_snapshot(path.read_bytes())
+    except OSError:
+        return None
+
+
+async def preload_saved_blobs(
+    config: NodeConfig, preload_blobs: Callable[[Iterable[BlobReference]], Awaitable[None]]
+) -> None:
+    """The store's head probably still names them, so they are verified while the store elects a leader."""
+    if snapshot := await asyncio.to_thread(read_snapshot, get_disk_path(config)):
+        await preload_blobs(snapshot.large_blobs)
 
 
 class RestorableFollower(Protocol):
