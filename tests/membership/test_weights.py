@@ -60,6 +60,13 @@ def test_store_nodes_take_only_what_few_gateway_nodes_cannot(gateway_node_count,
     assert compute_store_share(loads) == pytest.approx(expected_share)
 
 
+def test_nodes_that_return_together_have_their_final_weights_at_once():
+    for is_gateway_node in (False, True):
+        controller = WeightController(own_load := NodeLoad(2, is_gateway_node=is_gateway_node), 30)
+        controller.update_weight(own_load, [], 1, is_ready=False, is_pool_returning=True)
+        assert controller.announced_weight == 2 * is_gateway_node
+
+
 def test_store_node_sheds_its_devices_gradually_and_takes_them_back_at_once():
     own_load, gateway_loads = NodeLoad(1, 100, 0.2), [NodeLoad(1, 100, 0.2, True)] * 2
     controller, weights = WeightController(own_load, ramp_seconds=4), []

@@ -116,7 +116,13 @@ class NodeAnnouncer:
         await self.membership.wait_for_poll()
         config, is_ready = self._config, self._is_ready()
         other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]
-        self._controller.update_weight(self._load, other_loads, HEARTBEAT_INTERVAL_SECONDS, is_ready=is_ready)
+        self._controller.update_weight(
+            self._load,
+            other_loads,
+            HEARTBEAT_INTERVAL_SECONDS,
+            is_ready=is_ready,
+            is_pool_returning=self.membership.listing.is_pool_returning,
+        )
         if not config.is_gateway_node:
             for name in self.membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
                 await self._delete_registration(name)

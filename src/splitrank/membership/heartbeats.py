@@ -11,6 +11,7 @@ import msgspec
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_machine_time, get_monotonic_time, get_unix_time
 from splitrank.membership.clocks import MajorityClock, select_latest_time
+from splitrank.membership.listing import GatewayNodeStatus, NodeListing
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
@@ -186,6 +187,7 @@ class MembershipFollower:
         self._heartbeats: dict[str, Heartbeat] = {}
         self._missed_counts: dict[str, int] = {}
         self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Ready, by name; never empty.
+        self.listing = NodeListing(config)
         self.controls = Controls()
         self.controls_revision = decode_controls_revision(None)
         self.controls_confirmed_at = -math.inf  # The monotonic time of their last read.
@@ -310,7 +312,17 @@ class MembershipFollower:
         if ready_nodes and (not has_same_names or get_monotonic_time() >= self._reweighting_time):
             self.live_nodes = tuple(ready_nodes[name] for name in sorted(ready_nodes))
             self._reweighting_time = get_monotonic_time() + _REWEIGHTING_INTERVAL_SECONDS
+        self._update_listing()
         self.has_polled, self._poll_time = True, poll_time
+
+    def _update_listing(self) -> None:
+        gateway_nodes = [
+            GatewayNodeStatus(each.address, each.load.base_weight, self.is_alive(name), self.is_ready(name))
+            for name, each in self._heartbeats.items()
+            if each.address and each.load and each.load.is_gateway_node
+            if self.get_health(name).state is not NodeState.DRAINING
+        ]
+        self.listing.record_poll(self.live_nodes, gateway_nodes)
 
     async def run(self) -> None:
         last_error = ""
@@ -336,6 +348,7 @@ class MembershipFollower:
         )
         self._heartbeats, self._missed_counts, self.live_nodes, self.controls, self.controls_revision = fields
         self.controls_confirmed_at, self.has_polled, self.is_restored = confirmed_at, True, True
+        self._update_listing()
 
     def _record_loss(self, node_name: str) -> None:
         now = self._loss_times[node_name] = get_monotonic_time()

@@ -5,6 +5,7 @@ import statistics
 from collections.abc import Sequence
 
 from splitrank.membership.heartbeats import NodeLoad
+from splitrank.membership.listing import MIN_GATEWAY_NODE_COUNT
 
 RAMP_SECONDS = 30.0
 _INITIAL_RAMP_FRACTION = 0.1
@@ -13,7 +14,6 @@ _MIN_BALANCED_UTILIZATION = 0.3  # Of the busiest node. Below it, fixed costs hi
 # Of the configured weight. The maximum bounds the share of devices that the loss of one fast machine delays.
 _MIN_WEIGHT_FACTOR, _MAX_WEIGHT_FACTOR = 0.25, 1.5
 _MIN_ANNOUNCED_CHANGE = 0.03  # Each change makes every gateway worker rebuild its directory.
-_MIN_GATEWAY_NODE_COUNT = 2  # With fewer, store nodes keep their devices.
 # Store nodes take devices back as the gateway nodes' utilization without their help goes through this range.
 _OVERFLOW_UTILIZATIONS = 0.6, 0.9
 
@@ -30,7 +30,7 @@ def compute_store_share(loads: Sequence[NodeLoad]) -> float:
     """
     gateway_loads = [load for load in loads if load.is_gateway_node]
     store_weight = sum(load.base_weight for load in loads if not load.is_gateway_node)
-    if len(gateway_loads) < _MIN_GATEWAY_NODE_COUNT or not store_weight:
+    if len(gateway_loads) < MIN_GATEWAY_NODE_COUNT or not store_weight:
         return 1.0
     capacity = sum(map(_estimate_capacity, gateway_loads))
     utilization = sum(load.sync_rate for load in loads) / max(capacity, 1.0)
@@ -65,15 +65,26 @@ class WeightController:
         return max(target, self._weight) if is_below_mean else min(target, self._weight)
 
     def update_weight(
-        self, own_load: NodeLoad, other_loads: Sequence[NodeLoad], seconds: float, *, is_ready: bool = True
+        self,
+        own_load: NodeLoad,
+        other_loads: Sequence[NodeLoad],
+        seconds: float,
+        *,
+        is_ready: bool = True,
+        is_pool_returning: bool = False,
     ) -> None:
-        """Account for the last `seconds`. `other_loads` are those of the other ready nodes."""
+        """Account for the last `seconds`. `other_loads` are those of the other ready nodes.
+
+        With `is_pool_returning`, the gateway nodes start together, so a ramp would favour the first of them.
+        """
         loads = [own_load, *other_loads]
         store_share = compute_store_share(loads)
         if store_share < 1:  # The utilization of a store node is then mostly its fixed cost.
             loads = [load for load in loads if load.is_gateway_node == own_load.is_gateway_node]
         max_step = seconds / self._ramp_seconds
-        if own_load.is_gateway_node:
+        if is_pool_returning:
+            self._share = float(own_load.is_gateway_node)
+        elif own_load.is_gateway_node:
             self._share = min(self._share + max_step * is_ready, 1.0)
         else:
             self._share = max(store_share, self._share - max_step if is_ready else 0.0)

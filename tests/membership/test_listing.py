@@ -1,0 +1,124 @@
+"""The gateway lists of whole nodes, in virtual time."""
+
+import asyncio
+from collections import Counter
+from random import Random
+
+import pytest
+
+from fixtures.seeds import list_seeds
+from fixtures.virtual_shop import open_shop
+from fixtures.waiting import wait_until
+from splitrank.cluster.deployment import create_node_configs
+from splitrank.config.node import NodeAddress
+from splitrank.device.gateways import GatewayList
+from splitrank.membership.listing import GatewayNodeStatus, NodeListing
+from splitrank.membership.probes import is_gateway_ready
+from splitrank.membership.weights import RAMP_SECONDS
+from splitrank.protocol.sync_body import decode_sync_body
+
+pytestmark = pytest.mark.virtual_time
+
+
+def get_address(node):
+    return node.config.get_gateway_address(node.config.address)
+
+
+async def list_next_nodes(shop, node, device_count, *, starts_session=False):
+    """Return the order of the nodes for each new device that `node`, its app's only gateway, has answered."""
+    nodes, orders = {get_address(each): each for each in shop.nodes}, []
+    for _ in range(device_count):
+        response = decode_sync_body((await shop.post_sync(node, shop.encode_sync(), "")).body).response
+        gateways = GatewayList([get_address(node)], Random(0))
+        gateways.set_listed(response.gateways, get_address(node), is_draining=response.is_draining)
+        if starts_session:
+            gateways.reset_order()
+        orders.append([nodes[each] for each in gateways.ordered if each in response.gateways])
+    return orders
+
+
+async def start_node(node):
+    await node.start()
+    await wait_until(lambda: is_gateway_ready(node.config))
+
+
+async def test_lists_name_store_nodes_only_while_the_gateway_nodes_are_gone(tmp_path):
+    async with open_shop(tmp_path, 1, gateway_node_count=2, store_settings={"backend": "etcd"}) as shop:
+        store_node, *gateway_nodes = shop.nodes
+        await asyncio.sleep(RAMP_SECONDS + 10)
+        for node in shop.nodes:
+            assert all({*order} == {*gateway_nodes} for order in await list_next_nodes(shop, node, 10))
+        await asyncio.gather(*(node.kill() for node in gateway_nodes))
+        await asyncio.sleep(10)
+        for first, second, _ in await list_next_nodes(shop, store_node, 10):
+            assert first in gateway_nodes and second is store_node
+        await asyncio.sleep(65)
+        assert await list_next_nodes(shop, store_node, 1) == [[store_node]]
+
+
+@pytest.mark.parametrize("seed", list_seeds(1))
+async def test_first_nodes_after_a_power_loss_send_devices_to_all_gateway_nodes(tmp_path, seed):
+    rng = Random(seed)
+    async with open_shop(tmp_path, 1, gateway_node_count=4, store_settings={"backend": "etcd"}) as shop:
+        store_node, *gateway_nodes = shop.nodes
+        await asyncio.gather(*(node.kill() for node in shop.nodes))
+        await asyncio.sleep(rng.uniform(4, 200))
+        rng.shuffle(gateway_nodes)
+        started_nodes = []
+        for node in store_node, *gateway_nodes:
+            await start_node(node)
+            started_nodes.append(node)
+            await asyncio.sleep(rng.uniform(5, 8))
+            is_over, first_node = len(started_nodes) > 3, started_nodes[:2][-1]
+            expected_nodes = started_nodes[1:] if is_over else gateway_nodes
+            orders = await list_next_nodes(shop, first_node, 100, starts_session=is_over)
+            counts = Counter(order[0] for order in orders)
+            assert counts.keys() <= {*expected_nodes} and max(counts.values()) < 55
+            assert all({*order[:2]} & {*started_nodes} for order in orders)
+        assert not any(store_node in order for order in orders)
+
+
+def create_listing(pools=("",)):
+    store_nodes = [
+        NodeAddress(f"store{index}", f"host{index}", pool=each) for index, each in enumerate(pools)
+    ]
+    return NodeListing(create_node_configs(store_nodes, {})[0]), store_nodes
+
+
+def record_poll(listing, store_nodes, states):
+    """`states` has a letter for each gateway node: ready, starting or lost. Return those that are listed."""
+    statuses = [
+        GatewayNodeStatus(NodeAddress(str(index), weight=0.1), 1.0, state != "l", state == "r")
+        for index, state in enumerate(states)
+    ]
+    listing.record_poll([*store_nodes, *(each.address for each in statuses if each.is_ready)], statuses)
+    return "".join(states[int(node.name)] for node in listing.nodes if node.name.isdigit())
+
+
+@pytest.mark.parametrize(
+    ("polls", "expected_states"),
+    [
+        (["rrrrrr", "rrrrll"], "rrrr"),  # The loss of a zone.
+        (["rrrr", "rrll"], "rr"),
+        (["rr", "rrsssss"], "rr"),  # New nodes.
+        (["", "ss"], ""),
+        (["l"], ""),
+        (["rrrr", "rlll"], "rlll"),
+        (["llss", "rrsl"], "rrsl"),
+        (["llss", "rrrl"], "rrr"),
+        (["rsss"] * 60, "rsss"),
+        (["rsss"] * 70, "r"),
+    ],
+)
+async def test_absent_nodes_are_listed_only_for_a_minute_after_most_were_lost(polls, expected_states):
+    listing, store_nodes = create_listing()
+    listed_states = [record_poll(listing, store_nodes, states) for states in polls][-1]
+    assert listed_states == expected_states
+    has_absent_nodes = bool(expected_states.strip("r"))
+    assert listing.sheds_devices == has_absent_nodes == (store_nodes[0] not in listing.nodes)
+
+
+async def test_pool_without_gateway_nodes_keeps_its_store_nodes():
+    listing, (omitted, kept, _) = create_listing(("", "other", "other"))
+    record_poll(listing, [omitted, kept], "ll")
+    assert kept in listing.nodes and omitted not in listing.nodes
