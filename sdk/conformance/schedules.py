@@ -97,7 +97,7 @@ def draw_response_calls(random, number, attempt):
     results = [
         *[[success]] * 8,
         *[[]] * 2,
-        *[[["record_failure", number, seconds]] for seconds in (None, 0, 20)],
+        *[[["record_failure", number, seconds]] for seconds in (None, 0, 1, 20)],
         [["record_token_refusal", number, 0], ["record_new_token"]],
         [["require_https", number]],
     ]
@@ -167,6 +167,46 @@ def create_retry_url_schedule(seed):
                 add_step("record_failure", len(run.attempts) - 1, None)
             else:
                 add_step("poll", has_ticket, True, time=run.scheduler.get_due_time())
+    return case | {"steps": steps}
+
+
+def create_retry_budget_schedule(seed):
+    """Walk through silence that is interrupted by each kind of evidence, and by sessions and uploads."""
+    random, steps = Random(seed), []
+    case = {"fraction": round(random.uniform(0.01, 0.99), 3), "quiet_seconds": 0.25}
+    run, inputs = ScheduleRun(**case), (seed % 2 == 0, seed % 6 != 5)
+
+    def add_step(*call, delay_seconds=0.0):
+        steps.append([round(run.clock.now + delay_seconds + 0.0013, 4), *call])
+        run.run_step(*steps[-1])
+
+    add_step("poll", *inputs)
+    add_step("suspend", 4000)
+    add_step("request", "upload")
+    add_step("record_success", 0)  # This verifies the retry URL.
+    add_step("start_session")
+    while len(steps) < STEP_COUNT:
+        attempt, number = run.attempts[-1], len(run.attempts) - 1
+        idle_seconds = run.scheduler.get_due_time() - run.clock.now
+        event = random.choice(["silence"] * 12 + ["failure", "slow failure", "refusal", "success", "upload"])
+        if event == "upload":
+            add_step("request", "upload")
+        elif event == "silence" or not run.scheduler.is_open(attempt) or idle_seconds < 0.01:
+            add_step("poll", *inputs, delay_seconds=idle_seconds)
+        elif event.endswith("failure"):
+            is_slow = event == "slow failure" and idle_seconds > 1
+            add_step("record_failure", number, None, delay_seconds=0.95 * is_slow)
+        else:
+            add_step("record_progress", number, False, False)
+            if event == "refusal":
+                add_step("record_failure", number, random.choice([0, 1, 1, 3]))
+            elif attempt.request_type is RequestType.UPLOAD:
+                add_step("record_success", number)
+            else:
+                add_step("record_sync_success", number, 60, 0, 0, 0)
+                if random.random() < 0.7:
+                    add_step("end_session")
+                    add_step("start_session")
     return case | {"steps": steps}
 
 

@@ -52,16 +52,40 @@ const UNUSED_MODULES = {
   "CachedKeyDecoder.ts": "export class CachedKeyDecoder { canBeCached() {} }",
 };
 
+const sources = inputs.slice(1).map((path) => readFileSync(path, "utf8"));
+
 /** Return the private methods whose names occur in one source file only, and never as a string. */
 function listPrivateMethods() {
-  const sources = inputs.slice(1).map((path) => readFileSync(path, "utf8"));
   const declarations = sources.join("").matchAll(/^  private (?:async )?\*?([a-z]+[A-Z]\w+)[(<]/gm);
   return Array.from(declarations, ([, name]) => name).filter((name) => {
-    if (name === "queueUpload") return false; // tests/device/test_typescript_browser.py observes it.
     const users = sources.filter((source) => RegExp(`\\b${name}\\b`).test(source));
     return users.length === 1 && !RegExp(`(?<!this)\\.${name}\\b|"${name}"`).test(users[0]);
   });
 }
+
+/** Return the fields whose names occur only after `this.` or in the private declaration. */
+function listPrivateFields() {
+  const declarations = sources.join("").matchAll(/^  private (?:readonly )?([a-z]+[A-Z]\w+)(?: =|[?!]?:)/gm);
+  return Array.from(declarations, ([, name]) => name).filter(
+    (name) => !RegExp(`(?<!this\\.|private |private readonly )\\b${name}\\b`).test(sources.join("")),
+  );
+}
+
+/** Return the members of scheduler.ts that other files name only after `scheduler.`. None is stored or sent. */
+function listSchedulerMembers() {
+  const scheduler = sources[inputs.indexOf("src/device/scheduler.ts") - 1];
+  const declarations = scheduler.matchAll(/^  (?:private |get )?([a-z]+[A-Z]\w+)(?: =|\??:|\()/gm);
+  return Array.from(declarations, ([, name]) => name).filter(
+    (name) =>
+      !sources.some(
+        (source) => source !== scheduler && RegExp(`(?<!scheduler\\.)\\b${name}\\b`).test(source),
+      ),
+  );
+}
+
+// tests/device/test_typescript_browser.py observes the first two, and the others also belong to built-in objects.
+const KEPT_NAMES = ["queueUpload", "isBlocked", "isFrozen", "releaseLock"];
+const mangledNames = [...listPrivateMethods(), ...listPrivateFields(), ...listSchedulerMembers()].filter((name) => !KEPT_NAMES.includes(name));
 
 await build({
   input: "src/index.ts",
@@ -78,7 +102,7 @@ await build({
   ],
   output: {
     file: outfile,
-    minify: { mangleProps: { include: RegExp(`^(${listPrivateMethods().join("|")})$`) } },
+    minify: { mangleProps: { include: RegExp(`^(${mangledNames.join("|")})$`) } },
     comments: false,
     postBanner: banner,
   },

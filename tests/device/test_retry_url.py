@@ -97,15 +97,15 @@ def test_blocked_retry_url_delays_one_upload_a_day_and_no_sync(retry_port):
     assert phone.list_retry_url_requests() == checks
 
 
-def test_scrolling_device_uses_a_verified_retry_url_until_it_is_overdue():
+def test_scrolling_device_uses_a_verified_retry_url_only_in_its_fourth_and_fifth_rounds():
     phone = create_verified_phone(seed=1)
     phone.open_feed()
     phone.is_silent, phone.retry_port = True, "silent"
     phone.run_for(600)
-    assert [each.attempt.failure_count for each in phone.list_retry_url_requests()] == [1, 2, 3, 4]
+    assert [each.attempt.failure_count for each in phone.list_retry_url_requests()] == [3, 4]
 
 
-@pytest.mark.parametrize(("retry_port", "expected_round_count"), [("silent", 15), ("rejecting", 1)])
+@pytest.mark.parametrize(("retry_port", "expected_round_count"), [("silent", 1), ("rejecting", 1)])
 def test_device_forgets_a_retry_url_that_has_become_blocked(retry_port, expected_round_count):
     phone = create_verified_phone()
     phone.is_silent, phone.retry_port = True, retry_port

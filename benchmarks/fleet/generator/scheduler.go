@@ -50,6 +50,19 @@ const (
 	mainURLRoundInterval      = 16
 	firstCheckDelaySeconds    = 3600
 	checkIntervalSeconds      = 86400
+	priorityRoundCount        = 3
+	maxRestartRoundCount      = 8
+	initialBudgetCount        = 2
+	refilledBudgetCount       = 4
+	minProbeWaitCount         = 3
+	minBudgetWaitSeconds      = 20
+	firstBudgetWaitSeconds    = 60
+	maxBudgetWaitSeconds      = 240
+	maxBriefRefusalSeconds    = 2
+	minShedSeconds            = 0.9
+	graceSeconds              = 4
+	retryURLTimeoutSeconds    = 1.5
+	minIntervalFraction       = 0.25
 	freeProbeCount            = 2
 	minFailoverAttemptCount   = 3
 	extraFailoverAttemptCount = 12
@@ -88,6 +101,23 @@ type schedule struct {
 	dueTime, lateTime, deadline       float64
 	openAttempts                      []*attempt // The receiving one is last.
 	lastAttempt                       *attempt
+	budget                            retryBudget
+	firstRoundTime                    float64
+	isInGrace                         bool // The round has timed out, but still accepts a late datagram.
+}
+
+// retryBudget is the evidence from a request's failures.
+type retryBudget struct {
+	attemptCount, waitCount, backoffOffset int
+	wasShed                                bool
+}
+
+func (s *schedule) hasYieldedPriority() bool {
+	return s.failureCount >= priorityRoundCount && s.failureCount < overdueRoundCount
+}
+
+func (s *schedule) clearFailures() {
+	s.failureCount, s.budget = 0, retryBudget{attemptCount: initialBudgetCount}
 }
 
 func (s *schedule) getFailover() uint64 {
@@ -104,7 +134,9 @@ func (s *schedule) skipsBackoff() bool {
 	return s.failoverEndIndex > 0 && s.gatewayIndex < s.failoverEndIndex+extraFailoverAttemptCount
 }
 
-func (s *schedule) endRound() { s.state, s.openAttempts, s.lastAttempt = waiting, nil, nil }
+func (s *schedule) endRound() {
+	s.state, s.openAttempts, s.lastAttempt, s.isInGrace = waiting, nil, nil, false
+}
 
 func (s *schedule) removeAttempt(a *attempt) {
 	s.openAttempts = slices.DeleteFunc(s.openAttempts, func(each *attempt) bool { return each == a })
@@ -119,7 +151,7 @@ type scheduler struct {
 	now                                                       float64 // The caller sets it before each call.
 	drawFraction                                              func() float64
 	schedules                                                 [3]schedule
-	isInSession, hasSessionSync, mayRetryEarly                bool
+	isInSession, hasSessionSync, mayRetryEarly, hasSlate      bool
 	freeProbeCount                                            int
 	quietSeconds, quietUntil, probeTime                       float64
 	initialBackoff, maxBackoff, margin                        float64
@@ -138,6 +170,7 @@ func newScheduler(drawFraction func() float64, quietSeconds float64) scheduler {
 	}
 	for index := range s.schedules {
 		s.schedules[index] = schedule{requestType: requestType(index), dueTime: -infinity}
+		s.schedules[index].clearFailures()
 	}
 	s.setParameters(retryParameters{})
 	return s
@@ -158,8 +191,8 @@ func (s *scheduler) isOpen(a *attempt) bool {
 func (s *scheduler) startSession() {
 	s.isInSession, s.hasSessionSync, s.freeProbeCount = true, false, freeProbeCount
 	if syncs := &s.schedules[syncRequest]; syncs.state == waiting && syncs.dueTime <= s.now {
-		syncs.dueTime, syncs.failureCount, syncs.gatewayIndex, s.isRetryURLInDoubt = s.now, 0, 0, false
-		syncs.failoverEndIndex = 0
+		syncs.dueTime, syncs.gatewayIndex, syncs.failoverEndIndex, s.isRetryURLInDoubt = s.now, 0, 0, false
+		syncs.clearFailures()
 	}
 }
 
@@ -186,6 +219,7 @@ func (s *scheduler) cancel(t requestType) {
 
 // poll applies the timeouts that have expired, and returns an attempt to transmit now, or nil.
 func (s *scheduler) poll(hasTicket, hasSlate bool) *attempt {
+	s.hasSlate = hasSlate
 	for index := range s.schedules {
 		each := &s.schedules[index]
 		for dueTime := s.getEventTime(each); dueTime <= s.now; dueTime = s.getEventTime(each) {
@@ -209,6 +243,9 @@ func (s *scheduler) poll(hasTicket, hasSlate bool) *attempt {
 func (s *scheduler) recordProgress(a *attempt, mustRetransmit, isRestart bool) {
 	a.hasPart = a.hasPart || !isRestart
 	each := &s.schedules[a.requestType]
+	if !isRestart && a.route != probeRoute {
+		each.budget.attemptCount = refilledBudgetCount
+	}
 	if !a.hasProgress && a.requestType == syncRequest && a.startTime >= s.quietUntil {
 		elapsedSeconds, lateSeconds := s.now-a.startTime, s.getLateSeconds(a.route)
 		a.isTimely = elapsedSeconds <= lateSeconds
@@ -241,13 +278,18 @@ func (s *scheduler) addRoundTrip(seconds float64) {
 func (s *scheduler) recordSuccess(a *attempt) {
 	s.cancel(a.requestType)
 	each := &s.schedules[a.requestType]
-	each.failureCount, each.gatewayIndex, each.needsHTTPS, each.dueTime = 0, a.gatewayIndex, false, s.now
+	each.clearFailures()
+	each.gatewayIndex, each.needsHTTPS, each.dueTime = a.gatewayIndex, false, s.now
 	s.isRetryURLVerified = s.isRetryURLVerified || a.usesRetryURL || s.isRetryURLInDoubt && a.route == datagramRoute
 	s.isRetryURLInDoubt, s.isRetryURLRejected = false, false
 }
 
 func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, parameters retryParameters) {
 	syncs := &s.schedules[syncRequest]
+	delaySeconds := 0.0
+	if s.hasSessionSync && syncs.failureCount > 0 {
+		delaySeconds = a.startTime - syncs.firstRoundTime
+	}
 	s.mayRetryEarly, s.hasSessionSync = a == syncs.lastAttempt && a.isTimely, true
 	s.setParameters(parameters)
 	s.probeTime = infinity
@@ -266,7 +308,8 @@ func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, param
 			each.dueTime = max(each.dueTime, startTime+s.quietSeconds)
 		}
 	}
-	syncs.dueTime = startTime + min(max(intervalSeconds, 1), 3600)*s.drawUniform(1-syncJitterFraction, 1+syncJitterFraction)
+	meanSeconds, jitterFactor := min(max(intervalSeconds, 1), 3600), s.drawUniform(1-syncJitterFraction, 1+syncJitterFraction)
+	syncs.dueTime = startTime + meanSeconds*max(jitterFactor-math.Mod(delaySeconds/meanSeconds, 1), minIntervalFraction)
 }
 
 func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
@@ -282,6 +325,7 @@ func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
 	if a.route == probeRoute {
 		s.freeProbeCount = 0
 	}
+	s.recordEvidence(each, a, retryAfterSeconds)
 	if retryAfterSeconds != retryAtOnce {
 		if a.route == datagramRoute && a.requestType == syncRequest {
 			s.probeTime = infinity
@@ -308,6 +352,9 @@ func (s *scheduler) requireHTTPS(a *attempt) {
 }
 
 func (s *scheduler) startRound(each *schedule, dueTime float64, hasTicket, hasSlate bool) *attempt {
+	if each.failureCount == 0 {
+		each.firstRoundTime = s.now
+	}
 	seconds := s.now - s.retryCheckTime
 	isDue := seconds < -2*checkIntervalSeconds || seconds >= checkIntervalSeconds || each.requestType == uploadRequest && seconds >= 0
 	if isDue && !s.isRetryURLVerified && !s.isRetryURLInDoubt && each.failureCount == 0 && s.hasRetryURL(each.gatewayIndex) &&
@@ -355,8 +402,11 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.lateTime = s.now + 1
 		}
 		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
-		if last.route == datagramRoute && (s.freeProbeCount > 0 && !isWorking || isSync && s.probeTime <= dueTime) {
-			s.freeProbeCount--
+		isFree, isPostponed := s.freeProbeCount > 0 && !isWorking, each.budget.waitCount > 0 && each.budget.waitCount < minProbeWaitCount
+		if last.route == datagramRoute && (isFree || isSync && s.probeTime <= dueTime && !isPostponed) {
+			if s.freeProbeCount--; isFree && s.freeProbeCount > 0 {
+				each.budget.attemptCount++
+			}
 			s.probeTime = s.drawProbeTime()
 			return s.startAttempt(each, probeRoute, dueTime, hasSlate)
 		}
@@ -381,6 +431,9 @@ func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSl
 	if a.requestType == uploadRequest {
 		each.lateTime++
 	}
+	if r != probeRoute {
+		each.budget.attemptCount--
+	}
 	each.state, each.lastAttempt, each.openAttempts = sent, a, append(each.openAttempts, a)
 	s.extendDeadline(each, a)
 	if r == datagramRoute && a.requestType == syncRequest && s.probeTime == infinity {
@@ -391,7 +444,9 @@ func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSl
 
 func (s *scheduler) extendDeadline(each *schedule, a *attempt) {
 	seconds := 1.0
-	if a.route != datagramRoute && a.requestType == uploadRequest {
+	if a.usesRetryURL && each.budget.waitCount > 0 {
+		seconds = retryURLTimeoutSeconds
+	} else if a.route != datagramRoute && a.requestType == uploadRequest {
 		seconds = 3 * float64(min(each.failureCount/3+1, 10))
 	} else if a.route != datagramRoute {
 		seconds = 3 * float64(min(each.failureCount+1, 10))
@@ -401,7 +456,49 @@ func (s *scheduler) extendDeadline(each *schedule, a *attempt) {
 	each.deadline = max(each.deadline, s.now+s.getLateSeconds(a.route)+seconds)
 }
 
+func (s *scheduler) recordEvidence(each *schedule, a *attempt, retryAfterSeconds float64) {
+	budget := &each.budget
+	switch {
+	case retryAfterSeconds == retryAtOnce && a.startTime <= s.now-minShedSeconds && !a.hasPart && a.route != datagramRoute:
+		budget.wasShed = true
+	case retryAfterSeconds == retryAtOnce:
+		budget.attemptCount = refilledBudgetCount
+	case retryAfterSeconds > maxBriefRefusalSeconds:
+		budget.attemptCount = 1
+	case retryAfterSeconds > 0 && a.requestType == syncRequest && s.isInSession &&
+		budget.backoffOffset <= each.failureCount && each.failureCount < maxRestartRoundCount:
+		budget.backoffOffset, each.dueTime = each.failureCount+1, min(each.dueTime, s.now+s.initialBackoff)
+	}
+	if each.isInGrace {
+		each.deadline = s.now
+	}
+}
+
+func (s *scheduler) isBudgetSpent() bool {
+	syncs := &s.schedules[syncRequest]
+	return s.hasSlate && s.isInSession && !s.hasSessionSync && syncs.failoverEndIndex == 0 && syncs.budget.attemptCount <= 0
+}
+
+func (s *scheduler) startBudgetWait(each *schedule) {
+	budget := &each.budget
+	maxSeconds := min(math.Ldexp(firstBudgetWaitSeconds, budget.waitCount), maxBudgetWaitSeconds)
+	if budget.wasShed {
+		maxSeconds = maxBudgetWaitSeconds
+	}
+	each.dueTime = max(each.dueTime, s.now+s.drawUniform(minBudgetWaitSeconds, maxSeconds))
+	budget.waitCount++
+	budget.attemptCount, budget.backoffOffset = 1, each.failureCount+1
+}
+
 func (s *scheduler) failRound(each *schedule) {
+	if each.requestType == syncRequest && s.isBudgetSpent() {
+		each.openAttempts = slices.DeleteFunc(each.openAttempts, func(a *attempt) bool { return a.route != datagramRoute })
+		if len(each.openAttempts) > 0 && !each.isInGrace {
+			each.state, each.isInGrace, each.lateTime, each.deadline = sent, true, infinity, s.now+graceSeconds
+			return
+		}
+		s.startBudgetWait(each)
+	}
 	each.endRound()
 	each.dueTime = max(each.dueTime, s.now)
 	if each.failureCount == 0 || !each.skipsBackoff() {
@@ -409,7 +506,9 @@ func (s *scheduler) failRound(each *schedule) {
 	}
 	each.gatewayIndex++
 	maxRoundCount := maxBackgroundRoundCount
-	if each.requestType == uploadRequest {
+	if each.requestType == uploadRequest && s.schedules[syncRequest].budget.waitCount > 0 {
+		maxRoundCount = 1
+	} else if each.requestType == uploadRequest {
 		maxRoundCount = maxUploadRoundCount
 	}
 	each.isRequested = each.isRequested && each.failureCount < maxRoundCount
@@ -419,8 +518,9 @@ func (s *scheduler) isBacklog(each *schedule, hasSlate bool) bool {
 	if each.requestType == uploadRequest {
 		return each.failureCount > 0 && each.failureCount < maxUploadRoundCount
 	}
-	isOverdue := (!hasSlate || s.hasSessionSync && s.isInSession) && each.failureCount >= overdueRoundCount
-	return each.requestType == syncRequest && each.failureCount%mainURLRoundInterval > 0 && !isOverdue
+	hasPriority := (!hasSlate || s.hasSessionSync && s.isInSession) && !each.hasYieldedPriority()
+	isMainURLRound := each.failureCount%mainURLRoundInterval == 0 || each.budget.waitCount > 0 && each.budget.waitCount%2 == 0
+	return each.requestType == syncRequest && !isMainURLRound && !hasPriority
 }
 
 func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
@@ -432,13 +532,16 @@ func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
 }
 
 func (s *scheduler) getKind(each *schedule, hasSlate bool) requestKind {
-	isOverdue := s.hasSessionSync && each.failureCount >= overdueRoundCount
+	isDelayed := each.failureCount > 0
+	if s.hasSessionSync {
+		isDelayed = each.hasYieldedPriority()
+	}
 	switch {
 	case each.requestType != syncRequest:
 		return uploadKind
 	case !hasSlate:
 		return firstSlateSyncKind
-	case each.failureCount > 0 && !isOverdue || len(each.openAttempts) > 0 || !s.isInSession:
+	case isDelayed || len(each.openAttempts) > 0 || !s.isInSession:
 		return delayedSyncKind
 	case s.hasSessionSync:
 		return refreshSyncKind
@@ -487,10 +590,10 @@ func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {
 	factor, maxSeconds := 3.0, s.maxBackoff
 	if each.requestType == uploadRequest {
 		factor, maxSeconds = 1.5, maxSeconds/3
-	} else if each.requestType == syncRequest && !hasSlate {
+	} else if each.requestType == syncRequest && !hasSlate && !(each.budget.wasShed && each.failureCount >= overdueRoundCount) {
 		maxSeconds = 4
 	}
-	seconds := s.initialBackoff * math.Pow(factor, float64(each.failureCount))
+	seconds := s.initialBackoff * math.Pow(factor, float64(each.failureCount-each.budget.backoffOffset))
 	return s.now + min(seconds, maxSeconds)*s.drawUniform(1.0/3, 1)
 }
 

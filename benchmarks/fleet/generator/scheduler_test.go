@@ -24,9 +24,10 @@ type scheduleRun struct {
 func (r *scheduleRun) shortenBackoff() {
 	r.freeProbeCount = freeProbeCount
 	for index := range r.schedules {
-		if each := &r.schedules[index]; each.failureCount > 0 && each.state != receiving {
+		if each := &r.schedules[index]; (each.failureCount > 0 || each.isInGrace) && each.state != receiving {
 			each.endRound()
-			each.failureCount, each.failoverEndIndex, each.dueTime = 0, 0, min(each.dueTime, r.now+r.drawFraction())
+			each.clearFailures()
+			each.failoverEndIndex, each.dueTime = 0, min(each.dueTime, r.now+r.drawFraction())
 		}
 	}
 }

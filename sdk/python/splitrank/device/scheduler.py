@@ -29,16 +29,32 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
 - A probe over HTTPS at the same gateway, if a datagram is late. A sync probes after each 5 to 60 s of
   silence, or four times that at a session's start.
 
+An overloaded gateway is silent, so a session's first sync has a retry budget of two attempts, if the device
+has a slate. Once they are spent, it accepts a late datagram for 4 s more, and then waits 20 to 60 s before
+each round. The upper bound doubles up to 240 s. Such a sync sends no probe after its first two waits, and an
+upload then gets only one round. journal/retry-budget.md has the measurements. Evidence changes the budget:
+
+- A response, a datagram's socket error, or a connection that fails within 0.9 s shows an ordinary fault. The
+  budget becomes four attempts. After a `retry_after_ms` above 2 s it is one.
+- A connection that fails later was shed by a gateway. The upper bound is then 240 s at once, and a device
+  without a slate loses its shorter backoff of at most 4 s after five rounds.
+
+A `retry_after_ms` of up to 2 s restarts the backoff of a session's sync, in its first eight rounds. A
+scrolling device keeps its `kind` for three rounds, and subtracts the delay of a sync from its next interval,
+so that an outage does not synchronize the devices.
+
 A sync that an isolated gateway refuses starts a failover. Its rounds follow without backoff and count as one
 failure. It is complete once each gateway has been tried, in at least three attempts. An isolated gateway then
 answers. Backoff resumes twelve attempts later, because a node behind a load balancer must be reached 5 times.
 
 From an hour after its installation, a device sends one upload a day to the gateway's `retry_url`, until one
 succeeds there. Without uploads, it sends a sync in mid-session. Once that URL is verified, syncs and uploads
-over HTTPS use it from their second round on. The exceptions are each 16th round, a round after an attempt
-there failed before it was late, and rounds after the fifth if the device scrolls or has no slate. A device
-that has used it and then succeeds at the main URL over HTTPS, or ends the session unanswered, must verify it
-again. That URL always answers probes, so such an answer only makes the network's UDP status unknown.
+over HTTPS use it from their second round on. The exceptions are each 16th round, the rounds after each second
+wait of the retry budget, a round after an attempt there failed before it was late, and all rounds but the
+fourth and fifth if the device scrolls or has no slate. After such a wait, an attempt there gets 1.5 s. A
+device that has used it and then succeeds at the main URL over HTTPS, or ends the session unanswered, must
+verify it again. That URL always answers probes, so such an answer only makes the network's UDP status
+unknown.
 
 If no datagram was answered on this network in two days or since a retry's socket error, a session's first
 probe is sent without that wait, also for an upload. So is its second, if the first timed out. If a sync's
@@ -63,6 +79,11 @@ MAX_UPLOAD_ROUND_COUNT = 10  # Instead, because an upload's rounds are closer.
 _MAX_RETRANSMISSION_COUNT = 3
 _OVERDUE_ROUND_COUNT = 5  # A scrolling device then regains its priority, so that it gets removals.
 _MAIN_URL_ROUND_INTERVAL = 16  # A sync's rounds that avoid the retry URL, in case that has become blocked.
+_PRIORITY_ROUND_COUNT = 3  # A scrolling device keeps its priority in these first rounds.
+_MAX_RESTART_ROUND_COUNT = 8  # In later rounds, no refusal restarts the backoff.
+_INITIAL_BUDGET_COUNT = 2  # The first attempt and its early retry.
+_REFILLED_BUDGET_COUNT = 4
+_MIN_PROBE_WAIT_COUNT = 3  # The backlog of a threefold surge is answered before that many waits.
 _FREE_PROBE_COUNT = 2
 _MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
 _EXTRA_FAILOVER_ATTEMPT_COUNT = 12
@@ -73,6 +94,7 @@ _OPENING_PROBE_FACTOR = 4
 # Device seconds.
 _MAX_SYNC_INTERVAL_SECONDS = 3600.0
 _TOKEN_RETRY_SECONDS = 60.0
+_MIN_INTERVAL_FRACTION = 0.25  # Of the interval that follows a delayed sync.
 
 # Wall seconds.
 QUIET_PERIOD_SECONDS = 0.25  # Exceeds the duration of training or installing, so no send time reveals that.
@@ -81,7 +103,14 @@ _MIN_RETRY_AFTER_SECONDS = 0.25
 _MAX_RETRY_AFTER_SECONDS = 3600.0
 _DATAGRAM_TIMEOUT_SECONDS = 1.0
 _HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round, up to 10. Three of an upload count as one.
+_RETRY_URL_TIMEOUT_SECONDS = 1.5  # After a wait of the retry budget. TCP repeats a dropped SYN until then.
 _STALL_TIMEOUT_SECONDS = 10.0
+_GRACE_SECONDS = 4.0  # A gateway holds a sync for up to 5 s while it renews its lease.
+_MIN_BUDGET_WAIT_SECONDS = 20.0
+_FIRST_BUDGET_WAIT_SECONDS = 60.0
+_MAX_BUDGET_WAIT_SECONDS = 240.0
+_MAX_BRIEF_REFUSAL_SECONDS = 2.0
+_MIN_SHED_SECONDS = 0.9  # A gateway holds a connection for 1 s before it sheds it.
 _ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batching and replication.
 _PROBE_INTERVAL_SECONDS = 5.0, 60.0
 
@@ -130,6 +159,16 @@ class Attempt:
         return not (self.failure_count or self.index)
 
 
+@dataclass(slots=True)
+class _RetryBudget:
+    """The evidence from a request's failures. It is replaced whenever `failure_count` returns to 0."""
+
+    attempt_count: int = _INITIAL_BUDGET_COUNT  # That remain before a long wait.
+    wait_count: int = 0  # Of long waits so far.
+    backoff_offset: int = 0  # The `failure_count` from which the backoff grows.
+    was_shed: bool = False
+
+
 @dataclass(slots=True, eq=False)
 class _Schedule:
     request_type: RequestType
@@ -145,6 +184,21 @@ class _Schedule:
     deadline: float = math.inf  # Of the current round.
     open_attempts: list[Attempt] = field(default_factory=list)  # The receiving one is last.
     last_attempt: Attempt | None = None
+    budget: _RetryBudget = field(default_factory=_RetryBudget)
+    first_round_time: float = 0.0
+    is_in_grace: bool = False  # The round has timed out, but still accepts a late datagram.
+
+    @property
+    def is_failing(self) -> bool:
+        return self.failure_count > 0 or self.is_in_grace
+
+    @property
+    def has_yielded_priority(self) -> bool:
+        """Of a device that scrolls or has no slate. Most of an outage's backlog is in these rounds."""
+        return _PRIORITY_ROUND_COUNT <= self.failure_count < _OVERDUE_ROUND_COUNT
+
+    def clear_failures(self) -> None:
+        self.failure_count, self.budget = 0, _RetryBudget()
 
     @property
     def failover(self) -> Failover:
@@ -185,7 +239,7 @@ class Scheduler:
         self._is_retry_url_rejected = False  # Its last attempt failed before it was late.
         self._schedules = tuple(map(_Schedule, RequestType))
         self._syncs = self._schedules[RequestType.SYNC]
-        self._has_session_sync = False
+        self._has_session_sync = self._has_slate = False
         self._may_retry_early = True
         self._free_probe_count = _FREE_PROBE_COUNT
         self._probe_time = math.inf
@@ -209,7 +263,7 @@ class Scheduler:
         """Return whether a sync is due or in its first round."""
         syncs = self._syncs
         is_due = self._get_event_time(syncs) <= self._clock.get_monotonic_time()
-        return not syncs.failure_count and (syncs.state is not State.WAITING or is_due)
+        return not syncs.is_failing and (syncs.state is not State.WAITING or is_due)
 
     def start_session(self) -> None:
         self.is_in_session, self._has_session_sync = True, False
@@ -219,7 +273,8 @@ class Scheduler:
             previous_offset, self._clock_offset = self._clock_offset, self._get_clock_offset()
             self._syncs.due_time -= max(round(self._clock_offset - previous_offset), 0)
             if self._advance_to_now(self._syncs):
-                self._syncs.failure_count = self._syncs.gateway_index = self._syncs.failover_end_index = 0
+                self._syncs.clear_failures()
+                self._syncs.gateway_index = self._syncs.failover_end_index = 0
                 self._is_retry_url_in_doubt = False
 
     def end_session(self) -> None:
@@ -263,9 +318,10 @@ class Scheduler:
         """Retry within a second. The jitter spreads out devices that leave a tunnel together."""
         self._free_probe_count = _FREE_PROBE_COUNT
         for schedule in self._schedules:
-            if schedule.failure_count and schedule.state is not State.RECEIVING:
+            if schedule.is_failing and schedule.state is not State.RECEIVING:
                 self._end_round(schedule)
-                schedule.failure_count = schedule.failover_end_index = 0
+                schedule.clear_failures()
+                schedule.failover_end_index = 0
                 schedule.due_time = min(schedule.due_time, self._get_time_after(self._random.uniform(0, 1)))
 
     def record_new_token(self) -> None:
@@ -276,7 +332,7 @@ class Scheduler:
 
     def poll(self, *, has_ticket: bool, has_slate: bool) -> Attempt | None:
         """Apply the timeouts that have expired, and return an attempt to transmit now."""
-        now = self._clock.get_monotonic_time()
+        now, self._has_slate = self._clock.get_monotonic_time(), has_slate
         for schedule in self._schedules:
             while (due_time := max(self._get_event_time(schedule), self.quiet_until)) <= now:
                 if schedule.state is State.WAITING:
@@ -298,6 +354,8 @@ class Scheduler:
         """
         attempt.has_part |= not is_restart
         schedule, now = self._schedules[attempt.request_type], self._clock.get_monotonic_time()
+        if not is_restart and attempt.route is not Route.PROBE:  # An overloaded gateway sends those too.
+            schedule.budget.attempt_count = _REFILLED_BUDGET_COUNT
         if attempt.is_timely is None:
             elapsed_seconds = (now - attempt.start_time) / self._clock.time_scale
             late_seconds = self._get_late_seconds(attempt.route)
@@ -321,7 +379,8 @@ class Scheduler:
         """The request has its final answer, which may be a permanent refusal."""
         schedule = self._schedules[attempt.request_type]
         self.cancel(attempt.request_type)
-        schedule.failure_count, schedule.gateway_index, schedule.needs_https = 0, attempt.gateway_index, False
+        schedule.clear_failures()
+        schedule.gateway_index, schedule.needs_https = attempt.gateway_index, False
         schedule.due_time = self._clock.get_monotonic_time()
         if attempt.uses_retry_url or (self._is_retry_url_in_doubt and attempt.route is Route.DATAGRAM):
             self.networks.set_retry_url_verified(True)
@@ -332,6 +391,8 @@ class Scheduler:
     ) -> None:
         """`arrival_time` precedes the install. The caller has reordered its gateways."""
         self._may_retry_early = attempt is self._syncs.last_attempt and bool(attempt.is_timely)
+        is_delayed = self._has_session_sync and self._syncs.failure_count > 0
+        delay_seconds = attempt.start_time - self._syncs.first_round_time if is_delayed else 0.0
         self._has_session_sync = True
         self._is_token_refused = self._is_token_replaced = False
         self._clock_offset = self._get_clock_offset()
@@ -351,7 +412,8 @@ class Scheduler:
                 schedule.due_time = max(schedule.due_time, quiet_end_time)
         jitter_factor = self._random.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION)
         mean_seconds = min(max(interval_seconds, 1), _MAX_SYNC_INTERVAL_SECONDS)
-        self._syncs.due_time = start_time + mean_seconds * jitter_factor
+        fraction = max(jitter_factor - delay_seconds / mean_seconds % 1, _MIN_INTERVAL_FRACTION)
+        self._syncs.due_time = start_time + mean_seconds * fraction
 
     def record_failure(self, attempt: Attempt, retry_after_seconds: float | None = None) -> None:
         """`retry_after_seconds` is None if another gateway or route may succeed at once."""
@@ -365,6 +427,7 @@ class Scheduler:
         self._is_retry_url_rejected |= attempt.uses_retry_url and not attempt.is_late
         if attempt.route is Route.PROBE:  # An overloaded gateway refuses it. Only a dead one is silent.
             self._free_probe_count = 0
+        self._record_evidence(schedule, attempt, retry_after_seconds)
         if retry_after_seconds is not None:
             if attempt.route is Route.DATAGRAM and schedule is self._syncs:  # The refusal arrived over UDP.
                 self._probe_time = math.inf
@@ -404,6 +467,8 @@ class Scheduler:
     ) -> Attempt:
         """An upload or a scrolling device's sync may check the retry URL. No shopper waits for either."""
         is_upload = schedule.request_type is RequestType.UPLOAD
+        if not schedule.failure_count:
+            schedule.first_round_time = self._clock.get_monotonic_time()
         is_check = (
             (is_upload or self._get_kind(schedule, has_slate) is RequestKind.REFRESH_SYNC)
             and not (schedule.failure_count or self._is_retry_url_in_doubt)
@@ -449,8 +514,11 @@ class Scheduler:
                 # It leaves a silent gateway as soon as a datagram's round would.
                 schedule.late_time = self._get_time_after(_DATAGRAM_TIMEOUT_SECONDS)
             is_free = self._free_probe_count > 0 and self.networks.get_status() is not UdpStatus.WORKING
-            if last.route is Route.DATAGRAM and (is_free or (is_sync and self._probe_time <= due_time)):
+            is_postponed = 0 < schedule.budget.wait_count < _MIN_PROBE_WAIT_COUNT
+            is_due = is_sync and self._probe_time <= due_time and not is_postponed
+            if last.route is Route.DATAGRAM and (is_free or is_due):
                 self._free_probe_count -= 1
+                schedule.budget.attempt_count += is_free and self._free_probe_count > 0  # For the second.
                 self._probe_time = self._draw_probe_time()
                 return self._start_attempt(schedule, Route.PROBE, due_time, has_slate)
         if not schedule.open_attempts:
@@ -471,6 +539,7 @@ class Scheduler:
         )
         if route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate):
             self._select_url(attempt)
+        schedule.budget.attempt_count -= route is not Route.PROBE
         schedule.state = State.SENT
         schedule.open_attempts.append(attempt)
         # Jitter rarely explains two late datagrams, so an early retry gets a quarter of the margin.
@@ -495,14 +564,53 @@ class Scheduler:
         is_upload = schedule.request_type is RequestType.UPLOAD
         if attempt.route is Route.DATAGRAM:
             seconds += _DATAGRAM_TIMEOUT_SECONDS + _ACKNOWLEDGMENT_SECONDS * is_upload
+        elif attempt.uses_retry_url and schedule.budget.wait_count:
+            seconds += _RETRY_URL_TIMEOUT_SECONDS
         else:
             seconds += _HTTPS_TIMEOUT_SECONDS * min(schedule.failure_count // (3 if is_upload else 1) + 1, 10)
         schedule.deadline = max(schedule.deadline, self._get_time_after(seconds))
 
     def _end_round(self, schedule: _Schedule) -> None:
         schedule.state, schedule.open_attempts, schedule.last_attempt = State.WAITING, [], None
+        schedule.is_in_grace = False
+
+    def _record_evidence(
+        self, schedule: _Schedule, attempt: Attempt, retry_after_seconds: float | None
+    ) -> None:
+        """Tell an overload from an ordinary fault by the way in which `attempt` has failed."""
+        budget = schedule.budget
+        if retry_after_seconds is None:
+            is_slow = attempt.start_time <= self._get_time_after(-_MIN_SHED_SECONDS)
+            if is_slow and not attempt.has_part and attempt.route is not Route.DATAGRAM:
+                budget.was_shed = True
+            else:
+                budget.attempt_count = _REFILLED_BUDGET_COUNT
+        elif retry_after_seconds > _MAX_BRIEF_REFUSAL_SECONDS:
+            budget.attempt_count = 1
+        elif (
+            retry_after_seconds > 0
+            and schedule is self._syncs
+            and self.is_in_session
+            and budget.backoff_offset <= schedule.failure_count < _MAX_RESTART_ROUND_COUNT
+        ):
+            budget.backoff_offset = schedule.failure_count + 1
+            schedule.due_time = min(schedule.due_time, self._get_time_after(self._initial_backoff_seconds))
+        if schedule.is_in_grace:
+            schedule.deadline = self._clock.get_monotonic_time()
+
+    def _is_budget_spent(self) -> bool:
+        syncs = self._syncs
+        is_limited = self._has_slate and not (self._has_session_sync or syncs.failover_end_index)
+        return is_limited and self.is_in_session and syncs.budget.attempt_count <= 0
 
     def _fail_round(self, schedule: _Schedule) -> None:
+        if schedule is self._syncs and self._is_budget_spent():
+            datagrams = [each for each in schedule.open_attempts if each.route is Route.DATAGRAM]
+            if datagrams and not schedule.is_in_grace:
+                schedule.state, schedule.open_attempts, schedule.is_in_grace = State.SENT, datagrams, True
+                schedule.late_time, schedule.deadline = math.inf, self._get_time_after(_GRACE_SECONDS)
+                return
+            self._start_budget_wait(schedule)
         for attempt in schedule.open_attempts:
             attempt.has_timed_out = True
         self._end_round(schedule)
@@ -511,16 +619,33 @@ class Scheduler:
         schedule.gateway_index += 1
         is_upload = schedule.request_type is RequestType.UPLOAD
         max_round_count = MAX_UPLOAD_ROUND_COUNT if is_upload else MAX_BACKGROUND_ROUND_COUNT
+        if is_upload and self._syncs.budget.wait_count:
+            max_round_count = 1  # The next successful sync requests it again.
         schedule.is_requested &= schedule.failure_count < max_round_count
+
+    def _start_budget_wait(self, schedule: _Schedule) -> None:
+        budget = schedule.budget
+        max_seconds = min(
+            _FIRST_BUDGET_WAIT_SECONDS * 2 ** min(budget.wait_count, 16), _MAX_BUDGET_WAIT_SECONDS
+        )
+        if budget.was_shed:
+            max_seconds = _MAX_BUDGET_WAIT_SECONDS
+        seconds = self._random.uniform(_MIN_BUDGET_WAIT_SECONDS, max_seconds)
+        schedule.due_time = max(schedule.due_time, self._get_time_after(seconds))
+        budget.wait_count += 1
+        budget.attempt_count, budget.backoff_offset = 1, schedule.failure_count + 1
 
     def _is_backlog(self, schedule: _Schedule, has_slate: bool) -> bool:
         """Return whether the request has backed off, and must not displace a new one over HTTPS."""
         if schedule.request_type is RequestType.UPLOAD:  # Each later round follows a successful sync.
             return 0 < schedule.failure_count < MAX_UPLOAD_ROUND_COUNT
         is_urgent = not has_slate or (self._has_session_sync and self.is_in_session)
-        is_overdue = is_urgent and schedule.failure_count >= _OVERDUE_ROUND_COUNT
-        is_main_url_round = schedule.failure_count % _MAIN_URL_ROUND_INTERVAL == 0
-        return schedule is self._syncs and not (is_main_url_round or is_overdue)
+        has_priority = is_urgent and not schedule.has_yielded_priority
+        wait_count = schedule.budget.wait_count
+        is_main_url_round = schedule.failure_count % _MAIN_URL_ROUND_INTERVAL == 0 or (
+            wait_count > 0 and wait_count % 2 == 0
+        )
+        return schedule is self._syncs and not (is_main_url_round or has_priority)
 
     def _select_route(self, schedule: _Schedule, has_ticket: bool) -> Route:
         is_possible = has_ticket and not schedule.needs_https and schedule.request_type != RequestType.PACK
@@ -532,9 +657,9 @@ class Scheduler:
             return RequestKind.UPLOAD
         if not has_slate:
             return RequestKind.FIRST_SLATE_SYNC
-        is_overdue = self._has_session_sync and schedule.failure_count >= _OVERDUE_ROUND_COUNT
+        is_delayed = schedule.has_yielded_priority if self._has_session_sync else schedule.failure_count > 0
         # An attempt that joins an open one may be a duplicate, and must not displace another device's first.
-        if (schedule.failure_count and not is_overdue) or schedule.open_attempts or not self.is_in_session:
+        if is_delayed or schedule.open_attempts or not self.is_in_session:
             return RequestKind.DELAYED_SYNC
         return RequestKind.REFRESH_SYNC if self._has_session_sync else RequestKind.OPENING_SYNC
 
@@ -564,11 +689,13 @@ class Scheduler:
 
     def _draw_backoff_end(self, schedule: _Schedule, has_slate: bool) -> float:
         factor, max_seconds = float(_BACKOFF_FACTOR), self._max_backoff_seconds
+        is_shed = schedule.budget.was_shed and schedule.failure_count >= _OVERDUE_ROUND_COUNT
         if schedule.request_type is RequestType.UPLOAD:
             factor, max_seconds = _UPLOAD_BACKOFF_FACTOR, max_seconds / _BACKOFF_FACTOR
-        elif schedule is self._syncs and not has_slate:
+        elif schedule is self._syncs and not (has_slate or is_shed):
             max_seconds = _MAX_FIRST_SLATE_BACKOFF_SECONDS
-        seconds = self._initial_backoff_seconds * factor ** min(schedule.failure_count, 16)
+        exponent = min(schedule.failure_count - schedule.budget.backoff_offset, 16)
+        seconds = self._initial_backoff_seconds * factor**exponent
         return self._get_time_after(min(seconds, max_seconds) * self._random.uniform(1 / _BACKOFF_FACTOR, 1))
 
     def _draw_probe_time(self) -> float:

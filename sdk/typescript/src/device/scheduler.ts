@@ -14,6 +14,11 @@ const MAX_UPLOAD_ROUND_COUNT = 10; // Instead, because an upload's rounds are cl
 const MAX_RETRANSMISSION_COUNT = 3;
 const OVERDUE_ROUND_COUNT = 5; // A scrolling device then regains its priority, so that it gets removals.
 const MAIN_URL_ROUND_INTERVAL = 16; // A sync's rounds that avoid the retry URL, in case that has become blocked.
+const PRIORITY_ROUND_COUNT = 3; // A scrolling device keeps its priority in these first rounds.
+const MAX_RESTART_ROUND_COUNT = 8; // In later rounds, no refusal restarts the backoff.
+const INITIAL_BUDGET_COUNT = 2; // The first attempt and its early retry.
+const REFILLED_BUDGET_COUNT = 4;
+const MIN_PROBE_WAIT_COUNT = 3; // The backlog of a threefold surge is answered before that many waits.
 const FREE_PROBE_COUNT = 2;
 const MIN_FAILOVER_ATTEMPT_COUNT = 3; // One URL may lead to several nodes.
 const EXTRA_FAILOVER_ATTEMPT_COUNT = 12;
@@ -24,13 +29,21 @@ const UPLOAD_BACKOFF_FACTOR = 1.5; // With a third of the longest backoff, so an
 const OPENING_PROBE_FACTOR = 4;
 const MAX_SYNC_INTERVAL_SECONDS = 3600;
 const TOKEN_RETRY_SECONDS = 60;
+const MIN_INTERVAL_FRACTION = 0.25; // Of the interval that follows a delayed sync.
 const QUIET_PERIOD_SECONDS = 1; // Exceeds the duration of training or installing, so no send time reveals that.
 const MAX_FIRST_SLATE_BACKOFF_SECONDS = 4;
 const MIN_RETRY_AFTER_SECONDS = 0.25;
 const MAX_RETRY_AFTER_SECONDS = 3600;
 const DATAGRAM_TIMEOUT_SECONDS = 1;
 const HTTPS_TIMEOUT_SECONDS = 3; // Times the number of the round, up to 10. Three of an upload count as one.
+const RETRY_URL_TIMEOUT_SECONDS = 1.5; // After a wait of the retry budget. TCP repeats a dropped SYN until then.
 const STALL_TIMEOUT_SECONDS = 10;
+const GRACE_SECONDS = 4; // A gateway holds a sync for up to 5 s while it renews its lease.
+const MIN_BUDGET_WAIT_SECONDS = 20;
+const FIRST_BUDGET_WAIT_SECONDS = 60;
+const MAX_BUDGET_WAIT_SECONDS = 240;
+const MAX_BRIEF_REFUSAL_SECONDS = 2;
+const MIN_SHED_SECONDS = 0.9; // A gateway holds a connection for 1 s before it sheds it.
 const ACKNOWLEDGMENT_SECONDS = 1; // How much longer an upload may take, for batching and replication.
 const PROBE_INTERVAL_SECONDS = [5, 60] as const;
 
@@ -86,6 +99,12 @@ class Schedule {
   deadline = Infinity; // Of the current round.
   openAttempts: Attempt[] = []; // The receiving one is last.
   lastAttempt?: Attempt;
+  firstRoundTime = 0;
+  isInGrace = false; // The round has timed out, but still accepts a late datagram.
+  budgetCount = INITIAL_BUDGET_COUNT; // The attempts that remain before a long wait.
+  waitCount = 0; // Of long waits so far.
+  backoffOffset = 0; // The `failureCount` from which the backoff grows.
+  wasShed = false;
 
   constructor(readonly requestType: RequestType) {}
 
@@ -98,8 +117,22 @@ class Schedule {
     return this.failover > 0 && this.gatewayIndex < this.failoverEndIndex + EXTRA_FAILOVER_ATTEMPT_COUNT;
   }
 
+  get isFailing(): boolean {
+    return this.failureCount > 0 || this.isInGrace;
+  }
+
+  /** It applies to a device that scrolls or has no slate. Most of an outage's backlog is in these rounds. */
+  get hasYieldedPriority(): boolean {
+    return this.failureCount >= PRIORITY_ROUND_COUNT && this.failureCount < OVERDUE_ROUND_COUNT;
+  }
+
+  clearFailures(): void {
+    this.failureCount = this.waitCount = this.backoffOffset = 0;
+    [this.budgetCount, this.wasShed] = [INITIAL_BUDGET_COUNT, false];
+  }
+
   endRound(): void {
-    [this.state, this.openAttempts, this.lastAttempt] = ["waiting", [], undefined];
+    [this.state, this.openAttempts, this.lastAttempt, this.isInGrace] = ["waiting", [], undefined, false];
   }
 }
 
@@ -114,6 +147,7 @@ export class Scheduler {
   private readonly syncs = this.schedules[0];
   private parameters = resolveParameters();
   private hasSessionSync = false;
+  private hasSlate = false;
   private mayRetryEarly = true;
   private freeProbeCount = FREE_PROBE_COUNT;
   private probeTime = Infinity;
@@ -149,7 +183,7 @@ export class Scheduler {
   }
 
   isSyncFailing(): boolean {
-    return this.syncs.failureCount > 0;
+    return this.syncs.isFailing;
   }
 
   /** Return whether a sync is due or in its first round. */
@@ -166,7 +200,8 @@ export class Scheduler {
     this.clockOffset = this.getClockOffset();
     syncs.dueTime -= Math.max(Math.round(this.clockOffset - previousOffset), 0);
     if (!this.advanceToNow(syncs)) return;
-    syncs.failureCount = syncs.gatewayIndex = syncs.failoverEndIndex = 0;
+    syncs.clearFailures();
+    syncs.gatewayIndex = syncs.failoverEndIndex = 0;
     this.isRetryUrlInDoubt = false;
   }
 
@@ -214,9 +249,10 @@ export class Scheduler {
   shortenBackoff(): void {
     this.freeProbeCount = FREE_PROBE_COUNT;
     for (const schedule of this.schedules) {
-      if (schedule.failureCount === 0 || schedule.state === "receiving") continue;
+      if (!schedule.isFailing || schedule.state === "receiving") continue;
       schedule.endRound();
-      schedule.failureCount = schedule.failoverEndIndex = 0;
+      schedule.clearFailures();
+      schedule.failoverEndIndex = 0;
       schedule.dueTime = Math.min(schedule.dueTime, this.getTimeAfter(this.drawFraction()));
     }
   }
@@ -231,6 +267,7 @@ export class Scheduler {
   /** Apply the timeouts that have expired, and return an attempt to transmit now. */
   poll(input: PollInput): Attempt | undefined {
     const now = this.getTimeAfter(0);
+    this.hasSlate = input.hasSlate;
     for (const schedule of this.schedules) {
       for (let dueTime; (dueTime = Math.max(this.getEventTime(schedule), this.quietUntil)) <= now;) {
         if (schedule.state === "waiting") {
@@ -255,6 +292,8 @@ export class Scheduler {
   recordProgress(attempt: Attempt, mustRetransmit = false, isRestart = false): void {
     attempt.hasPart ||= !isRestart;
     const [schedule, now] = [this.getSchedule(attempt.requestType), this.getTimeAfter(0)];
+    // An overloaded gateway also asks for restarts and refuses probes.
+    if (!isRestart && attempt.route !== "probe") schedule.budgetCount = REFILLED_BUDGET_COUNT;
     if (attempt.isTimely === undefined) {
       const [elapsedSeconds, lateSeconds] = [now - attempt.startTime, this.getLateSeconds(attempt.route)];
       // Training may have delayed a response that crossed a quiet period.
@@ -280,7 +319,8 @@ export class Scheduler {
     usesRetryUrl,
   }: Partial<Attempt> & Pick<Attempt, "requestType">): void {
     this.cancel(requestType);
-    const fields = { failureCount: 0, gatewayIndex, needsHttps: false, dueTime: this.getTimeAfter(0) };
+    this.getSchedule(requestType).clearFailures();
+    const fields = { gatewayIndex, needsHttps: false, dueTime: this.getTimeAfter(0) };
     Object.assign(this.getSchedule(requestType), fields);
     this.networks.record.isRetryUrlVerified ||=
       usesRetryUrl || (this.isRetryUrlInDoubt && route === "datagram");
@@ -295,6 +335,8 @@ export class Scheduler {
     parameters?: typeof RetryParameters.defaultValue,
   ): void {
     this.mayRetryEarly = attempt === this.syncs.lastAttempt && (attempt?.isTimely ?? true);
+    const isDelayed = attempt && this.hasSessionSync && this.syncs.failureCount > 0;
+    const delaySeconds = isDelayed ? attempt.startTime - this.syncs.firstRoundTime : 0;
     this.hasSessionSync = true;
     this.isTokenRefused = this.isTokenReplaced = false;
     this.clockOffset = this.getClockOffset();
@@ -314,7 +356,9 @@ export class Scheduler {
       if (!schedule.isRequested) schedule.dueTime = Math.max(schedule.dueTime, startTime + this.quietSeconds);
     }
     const jitterFactor = this.drawBetween(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION);
-    this.syncs.dueTime = startTime + clamp(intervalSeconds, 1, MAX_SYNC_INTERVAL_SECONDS) * jitterFactor;
+    const meanSeconds = clamp(intervalSeconds, 1, MAX_SYNC_INTERVAL_SECONDS);
+    const fraction = Math.max(jitterFactor - ((delaySeconds / meanSeconds) % 1), MIN_INTERVAL_FRACTION);
+    this.syncs.dueTime = startTime + meanSeconds * fraction;
   }
 
   /** Without `retryAfterSeconds`, another gateway or route may succeed at once. */
@@ -330,6 +374,7 @@ export class Scheduler {
     schedule.openAttempts = schedule.openAttempts.filter((each) => each !== attempt);
     this.isRetryUrlRejected ||= attempt.usesRetryUrl && !attempt.isLate;
     if (attempt.route === "probe") this.freeProbeCount = 0; // An overloaded gateway refuses it. Only a dead one is silent.
+    this.recordEvidence(schedule, attempt, retryAfterSeconds);
     if (retryAfterSeconds !== undefined) {
       if (attempt.route === "datagram" && schedule === this.syncs) this.probeTime = Infinity; // UDP works.
       const delaySeconds =
@@ -366,6 +411,7 @@ export class Scheduler {
   /** An upload or a scrolling device's sync may check the retry URL. No shopper waits for either. */
   private startRound(schedule: Schedule, input: PollInput): Attempt {
     const isUpload = schedule.requestType === "upload";
+    if (!schedule.failureCount) schedule.firstRoundTime = this.getTimeAfter(0);
     const isCheck =
       (isUpload || this.getKind(schedule, input) === RequestKind.refreshSync) &&
       !(schedule.failureCount || this.isRetryUrlInDoubt) &&
@@ -408,8 +454,9 @@ export class Scheduler {
       if (isFirst(last) && isSync && last.route === "https")
         schedule.lateTime = this.getTimeAfter(DATAGRAM_TIMEOUT_SECONDS);
       const isFree = this.freeProbeCount > 0 && this.networks.getStatus() !== "working";
-      if (last.route === "datagram" && (isFree || (isSync && this.probeTime <= dueTime))) {
-        this.freeProbeCount--;
+      const isPostponed = schedule.waitCount > 0 && schedule.waitCount < MIN_PROBE_WAIT_COUNT;
+      if (last.route === "datagram" && (isFree || (isSync && this.probeTime <= dueTime && !isPostponed))) {
+        if (--this.freeProbeCount > 0 && isFree) schedule.budgetCount++; // For the second.
         this.probeTime = this.drawProbeTime();
         return this.startAttempt(schedule, "probe", input);
       }
@@ -435,6 +482,7 @@ export class Scheduler {
       retransmissionCount: 0,
       timeoutCount: 0,
     };
+    if (route !== "probe") schedule.budgetCount--;
     [schedule.state, schedule.lastAttempt] = ["sent", attempt];
     schedule.openAttempts.push(attempt);
     // Jitter rarely explains two late datagrams, so an early retry gets a quarter of the margin.
@@ -458,31 +506,79 @@ export class Scheduler {
     return isSelected;
   }
 
-  private extendDeadline(schedule: Schedule, { route, requestType }: Attempt): void {
+  private extendDeadline(schedule: Schedule, { route, requestType, usesRetryUrl }: Attempt): void {
     const seconds =
       route === "datagram"
         ? DATAGRAM_TIMEOUT_SECONDS + (requestType === "upload" ? ACKNOWLEDGMENT_SECONDS : 0)
-        : HTTPS_TIMEOUT_SECONDS *
-          Math.min(Math.floor(schedule.failureCount / (requestType === "upload" ? 3 : 1)) + 1, 10);
+        : usesRetryUrl && schedule.waitCount
+          ? RETRY_URL_TIMEOUT_SECONDS
+          : HTTPS_TIMEOUT_SECONDS *
+            Math.min(Math.floor(schedule.failureCount / (requestType === "upload" ? 3 : 1)) + 1, 10);
     schedule.deadline = Math.max(schedule.deadline, this.getTimeAfter(this.getLateSeconds(route) + seconds));
   }
 
+  /** Tell an overload from an ordinary fault by the way in which `attempt` has failed. */
+  private recordEvidence(schedule: Schedule, attempt: Attempt, retryAfterSeconds?: number): void {
+    if (retryAfterSeconds === undefined) {
+      const isSlow = attempt.startTime <= this.getTimeAfter(-MIN_SHED_SECONDS);
+      if (isSlow && !attempt.hasPart && attempt.route !== "datagram") schedule.wasShed = true;
+      else schedule.budgetCount = REFILLED_BUDGET_COUNT;
+    } else if (retryAfterSeconds > MAX_BRIEF_REFUSAL_SECONDS) schedule.budgetCount = 1;
+    else if (
+      retryAfterSeconds > 0 &&
+      schedule === this.syncs &&
+      this.isInSession &&
+      schedule.backoffOffset <= schedule.failureCount &&
+      schedule.failureCount < MAX_RESTART_ROUND_COUNT
+    ) {
+      schedule.backoffOffset = schedule.failureCount + 1;
+      schedule.dueTime = Math.min(schedule.dueTime, this.getTimeAfter(this.parameters.initialBackoffSeconds));
+    }
+    if (schedule.isInGrace) schedule.deadline = this.getTimeAfter(0);
+  }
+
+  private isBudgetSpent(): boolean {
+    const isLimited = this.hasSlate && !(this.hasSessionSync || this.syncs.failoverEndIndex);
+    return isLimited && this.isInSession && this.syncs.budgetCount <= 0;
+  }
+
   private failRound(schedule: Schedule): void {
+    if (schedule === this.syncs && this.isBudgetSpent()) {
+      const datagrams = schedule.openAttempts.filter((each) => each.route === "datagram");
+      if (datagrams.length > 0 && !schedule.isInGrace) {
+        [schedule.state, schedule.openAttempts, schedule.isInGrace] = ["sent", datagrams, true];
+        [schedule.lateTime, schedule.deadline] = [Infinity, this.getTimeAfter(GRACE_SECONDS)];
+        return;
+      }
+      this.startBudgetWait(schedule);
+    }
     schedule.endRound();
     this.advanceToNow(schedule);
     if (!(schedule.failureCount && schedule.skipsBackoff)) schedule.failureCount++;
     schedule.gatewayIndex++;
-    const maxRoundCount =
-      schedule.requestType === "upload" ? MAX_UPLOAD_ROUND_COUNT : MAX_BACKGROUND_ROUND_COUNT;
+    // The next successful sync requests an upload again.
+    const uploadRoundCount = this.syncs.waitCount ? 1 : MAX_UPLOAD_ROUND_COUNT;
+    const maxRoundCount = schedule.requestType === "upload" ? uploadRoundCount : MAX_BACKGROUND_ROUND_COUNT;
     if (schedule.failureCount >= maxRoundCount) schedule.isRequested = false;
   }
 
+  private startBudgetWait(schedule: Schedule): void {
+    const maxSeconds = schedule.wasShed
+      ? MAX_BUDGET_WAIT_SECONDS
+      : Math.min(FIRST_BUDGET_WAIT_SECONDS * 2 ** schedule.waitCount, MAX_BUDGET_WAIT_SECONDS);
+    const seconds = this.drawBetween(MIN_BUDGET_WAIT_SECONDS, maxSeconds);
+    schedule.dueTime = Math.max(schedule.dueTime, this.getTimeAfter(seconds));
+    schedule.waitCount++;
+    [schedule.budgetCount, schedule.backoffOffset] = [1, schedule.failureCount + 1];
+  }
+
   /** Return whether the request has backed off, and must not displace a new one over HTTPS. */
-  private isBacklog({ failureCount, requestType }: Schedule, { hasSlate }: PollInput): boolean {
-    if (failureCount % MAIN_URL_ROUND_INTERVAL === 0) return false;
+  private isBacklog(schedule: Schedule, { hasSlate }: PollInput): boolean {
+    const { failureCount, requestType, waitCount } = schedule;
+    if (failureCount % MAIN_URL_ROUND_INTERVAL === 0 || (waitCount && waitCount % 2 === 0)) return false;
     if (requestType === "upload") return failureCount < MAX_UPLOAD_ROUND_COUNT; // Each later round follows a successful sync.
     const isUrgent = !hasSlate || (this.hasSessionSync && this.isInSession);
-    return requestType === "sync" && !(isUrgent && failureCount >= OVERDUE_ROUND_COUNT);
+    return requestType === "sync" && (!isUrgent || schedule.hasYieldedPriority);
   }
 
   private selectRoute({ needsHttps, requestType }: Schedule, { hasTicket }: PollInput): Route {
@@ -493,10 +589,9 @@ export class Scheduler {
   private getKind(schedule: Schedule, { hasSlate }: PollInput): RequestKind {
     if (schedule !== this.syncs) return RequestKind.upload;
     if (!hasSlate) return RequestKind.firstSlateSync;
-    const isOverdue = this.hasSessionSync && schedule.failureCount >= OVERDUE_ROUND_COUNT;
+    const isDelayed = this.hasSessionSync ? schedule.hasYieldedPriority : schedule.failureCount > 0;
     // An attempt that joins an open one may be a duplicate, and must not displace another device's first.
-    if (schedule.openAttempts.length > 0) return RequestKind.delayedSync;
-    if ((schedule.failureCount > 0 && !isOverdue) || !this.isInSession) return RequestKind.delayedSync;
+    if (isDelayed || schedule.openAttempts.length > 0 || !this.isInSession) return RequestKind.delayedSync;
     return this.hasSessionSync ? RequestKind.refreshSync : RequestKind.openingSync;
   }
 
@@ -526,11 +621,13 @@ export class Scheduler {
 
   private drawBackoffEnd(schedule: Schedule, { hasSlate }: PollInput): number {
     const { initialBackoffSeconds, maxBackoffSeconds } = this.parameters;
+    const isShed = schedule.wasShed && schedule.failureCount >= OVERDUE_ROUND_COUNT;
     let [factor, maxSeconds] = [BACKOFF_FACTOR, maxBackoffSeconds];
     if (schedule.requestType === "upload")
       [factor, maxSeconds] = [UPLOAD_BACKOFF_FACTOR, maxSeconds / BACKOFF_FACTOR];
-    else if (schedule === this.syncs && !hasSlate) maxSeconds = MAX_FIRST_SLATE_BACKOFF_SECONDS;
-    const seconds = Math.min(initialBackoffSeconds * factor ** schedule.failureCount, maxSeconds);
+    else if (schedule === this.syncs && !(hasSlate || isShed)) maxSeconds = MAX_FIRST_SLATE_BACKOFF_SECONDS;
+    const exponent = schedule.failureCount - schedule.backoffOffset;
+    const seconds = Math.min(initialBackoffSeconds * factor ** exponent, maxSeconds);
     return this.getTimeAfter(seconds * this.drawBetween(1 / BACKOFF_FACTOR, 1));
   }
 
