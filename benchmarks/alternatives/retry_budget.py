@@ -1,9 +1,10 @@
 """Retry budgets in a model with a cost for each packet. Run: python -m benchmarks.alternatives.retry_budget
 
 It runs the real scheduler in virtual time. Each of three zones has one gateway, whose CPU time is a token
-bucket. Every packet takes `packet_cost` of a sync's time, also if it is dropped. A kind of datagram is served
-only while the bucket is fuller than its reserve. All connections have one reserve, as with only port 443. A
-served one costs four syncs. Any other costs five packets, and is reset after 1 s.
+bucket. Every packet takes `packet_cost` of a mean session's time, also if it is dropped. A kind of datagram
+is served only while the bucket is fuller than its reserve. All connections use the main port, where those of
+scrolling devices come first. A served one costs four datagrams. Any other costs five packets, and is reset
+after 1 s.
 """
 
 import heapq
@@ -23,10 +24,11 @@ from splitrank.device.scheduler import Attempt, Route, Scheduler
 from splitrank.protocol.messages import RetryParameters
 
 GATEWAY_COUNT = 3
-BUCKET_SIZE = 100
-DATAGRAM_RESERVES = 70, 60, 30, 0, 0  # By RequestKind.
-CONNECTION_RESERVE, CONNECTION_COST, RESET_PACKET_COUNT = 30, 4, 5
+BUCKET_SIZE = 70
+DATAGRAM_RESERVES = 60, 50, 25, 0, 0  # By RequestKind.
+CONNECTION_RESERVE, CONNECTION_COST, RESET_PACKET_COUNT = 25, 4, 5
 CONNECTION_FRACTION = 0.1  # Of the sessions. Half of the scrolling ones keep their connection.
+MEAN_SESSION_COST = 1 + CONNECTION_FRACTION * (CONNECTION_COST - 1)
 OPENING_FRACTION = 0.21  # Of the normal syncs.
 INTERVAL_SECONDS = 60
 FAULT_TIME = 10
@@ -35,7 +37,7 @@ NORMAL_LATENCY_SECONDS = 0.5
 
 @dataclass(frozen=True)
 class Scenario:
-    capacity: float = 150  # Syncs a second over UDP, of all gateways.
+    capacity: float = 100  # Sessions a second, of all gateways.
     load_factor: float = 0.4  # The steady load, in capacities.
     surge_factor: float = 0  # The whole load during the fault, in capacities.
     fault_seconds: float = 60
@@ -53,7 +55,7 @@ SCENARIOS = {
     "2% loss": Scenario(capacity=1500, loss_fraction=0.02),
     "zone lost, 2% loss": Scenario(capacity=1500, silent_gateway_count=1, loss_fraction=0.02),
     "zone lost, refusals": Scenario(
-        capacity=1500, silent_gateway_count=1, refusal_seconds=5, fault_seconds=40
+        capacity=300, silent_gateway_count=1, refusal_seconds=5, fault_seconds=40
     ),
     "silence for 10 s": Scenario(silent_gateway_count=3, fault_seconds=10),
     "silence for 33 s": Scenario(
@@ -133,19 +135,24 @@ class BudgetModel:
             return
         if is_datagram and self.random.random() < scenario.loss_fraction:
             return
+        packet_cost = scenario.packet_cost * MEAN_SESSION_COST
         level, update_time = self.buckets[gateway]
-        level = min(level + (now - update_time) * scenario.capacity / GATEWAY_COUNT, BUCKET_SIZE)
+        level = min(
+            level + (now - update_time) * scenario.capacity * MEAN_SESSION_COST / GATEWAY_COUNT, BUCKET_SIZE
+        )
         arrival_time = now + 0.06 * (3 if is_handshake else 1)
         cost, reserve = (
-            (CONNECTION_COST, CONNECTION_RESERVE) if is_handshake else (1, DATAGRAM_RESERVES[attempt.kind])
+            (CONNECTION_COST, 0 if device.is_scrolling else CONNECTION_RESERVE)
+            if is_handshake
+            else (1, DATAGRAM_RESERVES[attempt.kind])
         )
         if self.is_faulty and now < FAULT_TIME + scenario.refusal_seconds:
-            cost = 2 * scenario.packet_cost
+            cost = 2 * packet_cost
             self.call_at(arrival_time, self.receive_failure, device, attempt, 1.0)
         elif level > reserve + cost:
             self.call_at(arrival_time, self.receive_slate, device, attempt, gateway)
         else:
-            cost = scenario.packet_cost * (RESET_PACKET_COUNT if is_handshake else 1)
+            cost = packet_cost * (RESET_PACKET_COUNT if is_handshake else 1)
             if is_handshake and level > cost:
                 self.call_at(now + 1.1, self.receive_failure, device, attempt, None)
         self.buckets[gateway] = max(level - cost, 0), now

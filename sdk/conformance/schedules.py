@@ -190,7 +190,9 @@ def create_retry_budget_schedule(seed):
         idle_seconds = run.scheduler.get_due_time() - run.clock.now
         event = random.choice(["silence"] * 12 + ["failure", "slow failure", "refusal", "success", "upload"])
         if event == "upload":
+            add_step("end_session")
             add_step("request", "upload")
+            add_step("start_session")
         elif event == "silence" or not run.scheduler.is_open(attempt) or idle_seconds < 0.01:
             add_step("poll", *inputs, delay_seconds=idle_seconds)
         elif event.endswith("failure"):

@@ -53,8 +53,8 @@ const (
 	priorityRoundCount        = 3
 	maxRestartRoundCount      = 8
 	initialBudgetCount        = 2
-	refilledBudgetCount       = 4
-	minProbeWaitCount         = 3
+	refilledBudgetCount       = 8
+	probeWaitInterval         = 5
 	minBudgetWaitSeconds      = 20
 	firstBudgetWaitSeconds    = 60
 	maxBudgetWaitSeconds      = 240
@@ -196,7 +196,12 @@ func (s *scheduler) startSession() {
 	}
 }
 
-func (s *scheduler) endSession() { s.isInSession, s.quietUntil = false, s.now+s.quietSeconds }
+func (s *scheduler) endSession() {
+	s.isInSession, s.quietUntil = false, s.now+s.quietSeconds
+	if s.schedules[syncRequest].budget.waitCount > 1 && s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0 {
+		s.udp = udpObservation{expiryTime: -infinity}
+	}
+}
 
 func (s *scheduler) request(t requestType) {
 	each := &s.schedules[t]
@@ -402,7 +407,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.lateTime = s.now + 1
 		}
 		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
-		isFree, isPostponed := s.freeProbeCount > 0 && !isWorking, each.budget.waitCount > 0 && each.budget.waitCount < minProbeWaitCount
+		isFree, isPostponed := s.freeProbeCount > 0 && !isWorking, each.budget.waitCount%probeWaitInterval > 0
 		if last.route == datagramRoute && (isFree || isSync && s.probeTime <= dueTime && !isPostponed) {
 			if s.freeProbeCount--; isFree && s.freeProbeCount > 0 {
 				each.budget.attemptCount++

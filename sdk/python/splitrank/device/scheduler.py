@@ -31,11 +31,12 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
 
 An overloaded gateway is silent, so a session's first sync has a retry budget of two attempts, if the device
 has a slate. Once they are spent, it accepts a late datagram for 4 s more, and then waits 20 to 60 s before
-each round. The upper bound doubles up to 240 s. Such a sync sends no probe after its first two waits, and an
-upload then gets only one round. journal/retry-budget.md has the measurements. Evidence changes the budget:
+each round. The upper bound doubles up to 240 s. Such a sync probes only after each fifth wait, or in the
+next session if this one ends after two waits. Meanwhile an upload gets only one round.
+journal/retry-budget.md has the measurements. Evidence changes the budget:
 
 - A response, a datagram's socket error, or a connection that fails within 0.9 s shows an ordinary fault. The
-  budget becomes four attempts. After a `retry_after_ms` above 2 s it is one.
+  budget becomes eight attempts. After a `retry_after_ms` above 2 s it is one.
 - A connection that fails later was shed by a gateway. The upper bound is then 240 s at once, and a device
   without a slate loses its shorter backoff of at most 4 s after five rounds.
 
@@ -82,8 +83,8 @@ _MAIN_URL_ROUND_INTERVAL = 16  # A sync's rounds that avoid the retry URL, in ca
 _PRIORITY_ROUND_COUNT = 3  # A scrolling device keeps its priority in these first rounds.
 _MAX_RESTART_ROUND_COUNT = 8  # In later rounds, no refusal restarts the backoff.
 _INITIAL_BUDGET_COUNT = 2  # The first attempt and its early retry.
-_REFILLED_BUDGET_COUNT = 4
-_MIN_PROBE_WAIT_COUNT = 3  # The backlog of a threefold surge is answered before that many waits.
+_REFILLED_BUDGET_COUNT = 8
+_PROBE_WAIT_INTERVAL = 5  # Waits of the retry budget between two probes. They outlast a surge's backlog.
 _FREE_PROBE_COUNT = 2
 _MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
 _EXTRA_FAILOVER_ATTEMPT_COUNT = 12
@@ -280,6 +281,8 @@ class Scheduler:
     def end_session(self) -> None:
         """Stop the sync timer, and start the quiet period that covers training."""
         self.is_in_session = False
+        if self._syncs.budget.wait_count > 1 and self.networks.get_status() is UdpStatus.WORKING:
+            self.networks.clear_status()  # Few sessions last until a probe.
         self.quiet_until = self._get_time_after(self._quiet_seconds)
 
     def request(self, request_type: RequestType) -> None:
@@ -514,7 +517,7 @@ class Scheduler:
                 # It leaves a silent gateway as soon as a datagram's round would.
                 schedule.late_time = self._get_time_after(_DATAGRAM_TIMEOUT_SECONDS)
             is_free = self._free_probe_count > 0 and self.networks.get_status() is not UdpStatus.WORKING
-            is_postponed = 0 < schedule.budget.wait_count < _MIN_PROBE_WAIT_COUNT
+            is_postponed = schedule.budget.wait_count % _PROBE_WAIT_INTERVAL > 0
             is_due = is_sync and self._probe_time <= due_time and not is_postponed
             if last.route is Route.DATAGRAM and (is_free or is_due):
                 self._free_probe_count -= 1

@@ -17,8 +17,8 @@ const MAIN_URL_ROUND_INTERVAL = 16; // A sync's rounds that avoid the retry URL,
 const PRIORITY_ROUND_COUNT = 3; // A scrolling device keeps its priority in these first rounds.
 const MAX_RESTART_ROUND_COUNT = 8; // In later rounds, no refusal restarts the backoff.
 const INITIAL_BUDGET_COUNT = 2; // The first attempt and its early retry.
-const REFILLED_BUDGET_COUNT = 4;
-const MIN_PROBE_WAIT_COUNT = 3; // The backlog of a threefold surge is answered before that many waits.
+const REFILLED_BUDGET_COUNT = 8;
+const PROBE_WAIT_INTERVAL = 5; // Waits of the retry budget between two probes. They outlast a surge's backlog.
 const FREE_PROBE_COUNT = 2;
 const MIN_FAILOVER_ATTEMPT_COUNT = 3; // One URL may lead to several nodes.
 const EXTRA_FAILOVER_ATTEMPT_COUNT = 12;
@@ -208,6 +208,8 @@ export class Scheduler {
   /** Stop the sync timer, and start the quiet period that covers training. */
   endSession(): void {
     this.isInSession = false;
+    // Few sessions last until a probe.
+    if (this.syncs.waitCount > 1 && this.networks.getStatus() === "working") this.networks.clearStatus();
     this.quietUntil = Math.max(this.quietUntil, this.getTimeAfter(this.quietSeconds));
   }
 
@@ -454,7 +456,7 @@ export class Scheduler {
       if (isFirst(last) && isSync && last.route === "https")
         schedule.lateTime = this.getTimeAfter(DATAGRAM_TIMEOUT_SECONDS);
       const isFree = this.freeProbeCount > 0 && this.networks.getStatus() !== "working";
-      const isPostponed = schedule.waitCount > 0 && schedule.waitCount < MIN_PROBE_WAIT_COUNT;
+      const isPostponed = schedule.waitCount % PROBE_WAIT_INTERVAL > 0;
       if (last.route === "datagram" && (isFree || (isSync && this.probeTime <= dueTime && !isPostponed))) {
         if (--this.freeProbeCount > 0 && isFree) schedule.budgetCount++; // For the second.
         this.probeTime = this.drawProbeTime();

@@ -1,0 +1,210 @@
+"""Each rule by which a device sheds load, in virtual time. See journal/retry-budget.md."""
+
+import itertools
+from dataclasses import replace
+from random import Random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from benchmarks.alternatives.retry_budget import SCENARIOS, BudgetModel
+from fixtures.scripted_gateway import VirtualClock
+from splitrank.device.networks import NetworkHistory
+from splitrank.device.scheduler import RequestType, Route, Scheduler
+from splitrank.protocol.datagrams import RequestKind
+from splitrank.protocol.messages import RetryParameters
+
+SEEDS = st.integers(0, 1000)
+
+
+class Session:
+    """It starts at time 0, on a network where UDP has worked. No attempt is answered by default."""
+
+    def __init__(self, seed=0, *, has_ticket=True, has_slate=True, has_retry_url=False):
+        self.clock, self.inputs = VirtualClock(), {"has_ticket": has_ticket, "has_slate": has_slate}
+        networks = NetworkHistory(self.clock)
+        networks.add_round_trip(0.06)
+        networks.record_answer()
+        networks.set_retry_url_verified(has_retry_url)
+        self.scheduler = Scheduler(self.clock, Random(seed), networks, has_retry_url=lambda _: has_retry_url)
+        self.scheduler.start_session()
+
+    def poll_next(self):
+        while not (attempt := self.scheduler.poll(**self.inputs)):
+            self.clock.now = self.scheduler.get_due_time()
+        return attempt
+
+    def poll_attempts(self, attempt_count):
+        return [self.poll_next() for _ in range(attempt_count)]
+
+    def run_until(self, end_time):
+        """Return the attempts until `end_time`."""
+        attempts = []
+        while (due_time := self.scheduler.get_due_time()) <= end_time:
+            self.clock.now = max(self.clock.now, due_time)
+            attempts += iter(lambda: self.scheduler.poll(**self.inputs), None)
+        self.clock.now = end_time
+        return attempts
+
+    def answer_sync(self, attempt):
+        self.scheduler.record_progress(attempt)
+        self.scheduler.record_sync_success(
+            attempt, arrival_time=self.clock.now, interval_seconds=60, parameters=RetryParameters()
+        )
+
+    def refuse_attempt(self, attempt, retry_after_seconds):
+        self.scheduler.record_progress(attempt)
+        self.scheduler.record_failure(attempt, retry_after_seconds)
+
+    def shed_connections(self, attempt_count):
+        """Reset each connection after 1 s, and return the attempts."""
+        attempts = []
+        while len(attempts) < attempt_count:
+            attempts += (opened := [self.poll_next(), *self.run_until(self.clock.now + 0.5)])
+            self.clock.now += 0.7
+            for attempt in opened:
+                self.scheduler.record_failure(attempt)
+        return attempts
+
+
+def list_gaps(attempts):
+    return [later.start_time - earlier.start_time for earlier, later in itertools.pairwise(attempts)]
+
+
+@given(SEEDS, st.booleans())
+def test_first_sync_retries_early_once_and_then_waits(seed, has_ticket):
+    attempts = Session(seed, has_ticket=has_ticket).poll_attempts(5)
+    early_gap, *gaps = list_gaps(attempts)
+    assert early_gap < 0.25 and [each.gateway_index for each in attempts] == [0, 1, 2, 3, 4]
+    assert min(gaps) > 20 and gaps[0] < 66 and gaps[1] < 127 and gaps[2] < 250
+
+
+@given(SEEDS)
+def test_first_sync_probes_only_after_each_fifth_wait(seed):
+    probes = [each for each in Session(seed).run_until(3000) if each.route is Route.PROBE]
+    assert probes and {each.failure_count for each in probes} <= {*range(5, 100, 5)}
+
+
+def test_session_that_ends_after_two_waits_makes_the_next_one_probe_at_once():
+    (session := Session()).run_until(70)
+    session.scheduler.end_session()
+    record = session.scheduler.networks.record
+    session.scheduler = Scheduler(session.clock, Random(0), NetworkHistory(session.clock, record))
+    session.scheduler.start_session()
+    assert session.run_until(71)[-1].route is Route.PROBE
+
+
+def test_unknown_network_gets_both_free_probes_before_the_first_wait():
+    (session := Session()).scheduler.networks.clear_status()
+    assert [each.gateway_index for each in session.run_until(20) if each.route is Route.PROBE] == [1, 2]
+
+
+def test_answer_that_a_gateway_holds_for_5_s_is_accepted_and_delays_no_screen():
+    session = Session()
+    first, _ = session.run_until(1.5)
+    assert not session.scheduler.is_sync_pending()
+    assert not session.run_until(5) and session.scheduler.is_open(first)
+
+
+@pytest.mark.parametrize("seconds", [3, 10])
+def test_returning_network_ends_the_wait(seconds):
+    (session := Session()).run_until(seconds)
+    session.scheduler.shorten_backoff()
+    assert session.poll_next().start_time <= seconds + 1
+
+
+@given(SEEDS, st.booleans())
+def test_quick_errors_keep_the_short_backoff(seed, has_ticket):
+    session, attempts = Session(seed, has_ticket=has_ticket), []
+    for _ in range(8):
+        attempts.append(session.poll_next())
+        session.scheduler.record_failure(attempts[-1])
+    assert all(gap <= limit for gap, limit in zip(list_gaps(attempts), [0, 1, 3, 9, 27, 30, 30], strict=True))
+
+
+@given(SEEDS, st.booleans(), st.floats(0, 7), st.integers(0, 2))
+def test_refusals_of_1_s_beside_a_lost_gateway_cause_no_long_wait(seed, is_scrolling, seconds, lost_index):
+    """The backoff had grown with each refusal, and the lost gateway's round then waited for up to 27 s."""
+    session = Session(seed)
+    if is_scrolling:
+        session.answer_sync(session.poll_next())
+    attempt = session.poll_next()
+    end_time = session.clock.now + seconds
+    while (is_lost := attempt.gateway_index % 3 == lost_index) or session.clock.now < end_time:
+        if not is_lost:
+            session.refuse_attempt(attempt, 1)
+        attempt = session.poll_next()
+    assert session.clock.now < end_time + 2.7
+
+
+def test_endless_brief_refusals_end_in_the_longest_backoff():
+    session, attempts = Session(), []
+    for _ in range(14):
+        attempts.append(session.poll_next())
+        session.refuse_attempt(attempts[-1], 0.001)
+    assert min(list_gaps(attempts)) >= 0.25 and list_gaps(attempts)[-1] >= 9
+
+
+def test_long_refusal_allows_one_attempt_before_the_next_wait():
+    session = Session()
+    session.refuse_attempt(session.poll_next(), 5)
+    attempts = session.poll_attempts(2)
+    assert 5 <= attempts[0].start_time <= 7.5 and list_gaps(attempts)[0] > 20
+
+
+def test_shed_connections_spread_their_retries_over_240_s():
+    times = [Session(seed, has_ticket=False).shed_connections(3)[2].start_time for seed in range(100)]
+    assert min(times) > 20 and 200 < max(times) < 242
+
+
+def test_new_installation_backs_off_only_after_five_shed_rounds():
+    attempts = Session(has_ticket=False, has_slate=False).shed_connections(10)
+    gaps = list_gaps([each for each in attempts if not each.index])
+    assert max(gaps[:5]) <= 4 and min(gaps[5:]) >= 10 and max(gaps) <= 30
+
+
+def test_rounds_after_a_wait_alternate_between_the_urls_and_close_their_connections():
+    session = Session(has_ticket=False, has_retry_url=True)
+    session.poll_attempts(2)
+    for expected in [(True, 1.72), (False, 9.22), (True, 1.72)]:
+        attempt = session.poll_next()
+        while session.scheduler.is_open(attempt):
+            session.run_until(session.scheduler.get_due_time())
+        assert (attempt.uses_retry_url, round(session.clock.now - attempt.start_time, 2)) == expected
+
+
+def test_upload_gets_one_round_while_the_sync_waits():
+    (session := Session()).run_until(10)
+    session.scheduler.end_session()
+    session.scheduler.request(RequestType.UPLOAD)
+    assert [each.request_type for each in session.run_until(600)] == [RequestType.UPLOAD]
+
+
+@given(SEEDS)
+def test_scrolling_device_keeps_its_priority_for_three_rounds_within_5_s(seed):
+    session = Session(seed)
+    session.answer_sync(session.poll_next())
+    attempts = [each for each in session.poll_attempts(8) if not each.index][:4]
+    assert [each.kind for each in attempts] == [*[RequestKind.REFRESH_SYNC] * 3, RequestKind.DELAYED_SYNC]
+    assert attempts[2].start_time - attempts[0].start_time < 5
+
+
+@given(SEEDS, st.floats(2, 200))
+def test_delayed_sync_keeps_the_phase_of_a_scrolling_device(seed, outage_seconds):
+    session = Session(seed)
+    session.answer_sync(session.poll_next())
+    start_time = session.poll_next().start_time
+    session.run_until(start_time + outage_seconds)
+    session.answer_sync(session.poll_next())
+    due_time = session.scheduler.get_due_time()
+    interval_seconds = due_time - session.clock.now
+    assert 14.99 < interval_seconds <= 75
+    assert interval_seconds < 15.01 or abs((due_time - start_time + 30) % 60 - 30) <= 15
+
+
+@pytest.mark.slow
+def test_threefold_surge_with_a_cost_for_each_packet_ends_at_once():
+    figures = BudgetModel(replace(SCENARIOS["3x"], recovery_seconds=80)).measure()
+    assert figures["attempts_per_sync"] <= 2 and figures["worst_goodput"] >= 0.45
+    assert figures["scrolling_p99_s"] <= 5 and figures["recovery_s"] <= 10
