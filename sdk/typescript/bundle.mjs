@@ -85,7 +85,9 @@ function listSchedulerMembers() {
 
 // tests/device/test_typescript_browser.py observes the first two, and the others also belong to built-in objects.
 const KEPT_NAMES = ["queueUpload", "isBlocked", "isFrozen", "releaseLock"];
-const mangledNames = [...listPrivateMethods(), ...listPrivateFields(), ...listSchedulerMembers()].filter((name) => !KEPT_NAMES.includes(name));
+const mangledNames = [...listPrivateMethods(), ...listPrivateFields(), ...listSchedulerMembers()].filter(
+  (name) => !KEPT_NAMES.includes(name),
+);
 
 await build({
   input: "src/index.ts",
