@@ -57,6 +57,15 @@ def _get_forwarder_path(config: NodeConfig) -> Path | None:
     return get_metrics_directory(config) / "uploads.sock" if get_worker_count(config.gateway) > 1 else None
 
 
+def _yield_to_syncs(config: NodeConfig) -> None:
+    """Until a worker serves, its threads load the catalog, which the node's bulk work must not delay."""
+    from splitrank.catalog.blobs import BlobStore
+
+    lower_thread_priority(config)
+    if config.gateway.niceness:
+        BlobStore.pace_downloads()  # The store and the follower outrank this worker.
+
+
 async def _run_role(
     slot: ProcessSlot, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None"
 ) -> None:
@@ -88,7 +97,6 @@ async def _run_subscriber(
     slot: ProcessSlot, config: NodeConfig, feed: ReadFeed, worker_type: "type[GatewayWorker] | None"
 ) -> None:
     role, relay_path = slot.role, get_relay_path(config)
-    uses_priorities = lower_thread_priority(config)
     if role is Role.GATEWAY:
         from splitrank.gateway.readiness import AdminReadiness, AggregatorReadiness, SharedReadiness
         from splitrank.gateway.replica_reads import RelayedReplicas
@@ -123,9 +131,11 @@ async def _run_subscriber(
             snapshot_path=get_snapshot_path(config) if has_peers and not slot.role_index else None,
             fetch_snapshot=fetch_snapshot if has_peers else None,
             replicas=relayed_store,
+            yield_to_syncs=functools.partial(_yield_to_syncs, config),
         )
         gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
         return await worker.run()
+    uses_priorities = lower_thread_priority(config)
     async with await open_stores(config, feed=feed) as stores:
         stores = stores.replace_control(FollowedStore(stores.control, feed))
         if role is Role.AGGREGATOR:
