@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from benchmarks.fleet.load import LoadPlan, Surge
 from benchmarks.fleet.results import LoadResult
+from benchmarks.fleet.surge import summarize_surge
 from splitrank.simulation.checker.verdict import Verdict
 
 DESCRIPTIONS = {
@@ -280,9 +281,7 @@ def _summarize_event(
             }
         case "overload":
             return {
-                "goodput_ratio": round(
-                    result.get_rate("slate", since_event[:_SURGE_SECONDS]) / scenario.rate, 2
-                ),
+                **summarize_surge(result, since_event[:_SURGE_SECONDS], scenario.rate, WINDOW_SECONDS),
                 "recovery_s": _get_recovery_seconds(result, since_event[_SURGE_SECONDS:]),
                 "udp_recovery_s": _get_recovery_seconds(
                     result, since_event[_SURGE_SECONDS:], "udp_device_sync"

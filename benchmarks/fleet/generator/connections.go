@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -51,12 +50,18 @@ type httpResponse struct {
 
 func (f *fleet) waitRoundTrips(count float64) { time.Sleep(toDuration(count * f.RoundTripSeconds)) }
 
-func (f *fleet) connect(ctx context.Context, g *gateway, needsTickets bool) (*connection, error) {
-	// On loopback, each device has its own address, unless its tickets must name that of the UDP sockets.
-	source := f.SourceAddress
-	if source.IsLoopback() && !needsTickets {
-		source = net.IPv4(127, 1, byte(rand.Int()), byte(rand.Int()))
+// getSourceAddress gives each device its own address on loopback, unless its tickets must name that of the UDP
+// sockets. An overloaded gateway tells new installations by theirs, for which they pay one address validation.
+func (d *device) getSourceAddress(needsTickets bool) net.IP {
+	f := d.fleet
+	if !f.SourceAddress.IsLoopback() || needsTickets && !(d.isFilling && f.hasScheduledSurge()) {
+		return f.SourceAddress
 	}
+	number := f.firstAddressNumber + d.index
+	return net.IPv4(127, byte(1+number>>16%254), byte(number>>8), byte(number))
+}
+
+func (f *fleet) connect(ctx context.Context, g *gateway, source net.IP) (*connection, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, KeepAlive: -1}
 	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, ipBindAddressNoPort, 1) })
@@ -210,12 +215,13 @@ func (e *streamExchange) transmit() {
 	} else {
 		idle = nil
 	}
+	source := d.getSourceAddress(e.query != "")
 	var ctx context.Context
 	ctx, e.cancel = context.WithCancel(context.Background())
 	go func() {
 		c, response, err := idle, httpResponse{}, error(nil)
 		if c == nil {
-			c, err = f.connect(ctx, e.destination, e.query != "")
+			c, err = f.connect(ctx, e.destination, source)
 		}
 		var keepConnection func() bool
 		if err == nil {
