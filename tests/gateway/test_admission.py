@@ -200,3 +200,7 @@ def test_limits_hold_while_the_table_grows_and_shrinks(seed):
                 byte_counts[device] += byte_count
         limiter.end_window()
         byte_counts -= Counter(dict.fromkeys(byte_counts, 10))
+
+
+def test_deferral_is_too_long_to_restart_the_backoff_of_a_device():
+    assert AdmissionController().defer_syncs(1, 0.0).retry_after_ms > 2000

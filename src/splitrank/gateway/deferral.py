@@ -3,6 +3,7 @@
 from splitrank.environment import get_random
 from splitrank.protocol.refusals import Refusal, RefusalCode
 
+_MIN_WAIT_SECONDS = 2.5  # A device takes a wait of up to 2 s for a brief fault, and restarts its backoff.
 _MAX_WAIT_SECONDS = 120.0
 _RETRY_CAPACITY_FRACTION = 0.25  # New syncs take the rest.
 _MIN_BACKLOG_SECONDS = 1.0
@@ -34,4 +35,5 @@ class RetrySchedule:
             self._last_retry_time = now + wait_seconds
         else:
             wait_seconds = _MAX_WAIT_SECONDS * get_random().uniform(0.5, 1)
+        wait_seconds = max(wait_seconds, _MIN_WAIT_SECONDS)
         return Refusal(RefusalCode.OVERLOADED, "syncs are being deferred", int(wait_seconds * 1000))

@@ -26,7 +26,8 @@ class ServerLimits:
     coalescing_seconds: float = 0.012  # The period of a busy worker's rounds.
     sole_coalescing_seconds: float | None = None  # It replaces that while the worker gets few datagrams.
     handshakes_per_round: int = 16
-    max_burst_seconds: float = 1.0  # How long handshakes may queue before late ones are reset.
+    # How long handshakes queue before they are reset. A device soon repeats one that took under 0.9 s.
+    max_burst_seconds: float = 1.0
 
 
 class TableEntry(Protocol):

@@ -1,23 +1,19 @@
 """The HTTP server of the retry port, which gets only a worker's spare time. See journal/surge-backlog.md."""
 
 import asyncio
-import socket
 
 from splitrank.gateway.admission import AdmissionController
-from splitrank.gateway.https.connection import READABLE
 from splitrank.gateway.https.connection_table import ServerLimits
-from splitrank.gateway.https.listener import shed_connection
 from splitrank.gateway.https.messages import RequestHandler
 from splitrank.gateway.https.server import HttpServer
-from splitrank.gateway.https.tcp_info import has_peer_closed
+from splitrank.gateway.https.source_history import SourceHistory
 from splitrank.gateway.https.tls import TlsTerminator
 
-RETRY_BACKLOG = 32  # In a longer accept queue, connections would time out. The kernel drops further SYNs.
 _PAUSED_POLL_SECONDS = 0.005  # A new budget can end a pause early.
 
 
 class RetryServer(HttpServer):
-    """The excess stays in the kernel, where it costs the worker nothing. A connection carries one request."""
+    """A connection carries one request."""
 
     def __init__(
         self,
@@ -25,38 +21,33 @@ class RetryServer(HttpServer):
         admission: AdmissionController,
         limits: ServerLimits,
         tls: TlsTerminator | None,
+        *,
+        history: SourceHistory | None = None,
     ) -> None:
         # Its queue is no load of the worker, so it reports to a controller of its own.
-        super().__init__(handle_requests, AdmissionController(), limits, tls, serves_devices=False)
-        self.table.is_draining = True
+        super().__init__(
+            handle_requests, AdmissionController(), limits, tls, history=history, serves_devices=False
+        )
+        self.table.is_draining = self._sheds_connections = True
         self._worker_admission = admission
-        self._last_accept_time = 0.0
+        self._last_start_time = 0.0
+        self._next_poll: asyncio.TimerHandle | None = None
 
-    def _get_backlog(self) -> int:
-        return RETRY_BACKLOG
+    def _may_start_connections(self, now: float) -> bool:
+        """During a pause, rounds without end would starve the worker's other threads."""
+        return now >= self._last_start_time + self._worker_admission.budget.retry_pause_seconds
 
-    def _set_polled_events(self, listening: socket.socket, events: int) -> None:
-        if listening.fileno() in self._listening_sockets:  # A stopping server has closed it.
-            self.table.poller.modify(listening.fileno(), events)
+    def _get_start_limit(self) -> int:
+        return self._worker_admission.budget.retry_handshake_count
 
-    def _accept_sockets(
-        self, listening: socket.socket, now: float, max_count: int = RETRY_BACKLOG, min_count: int = 0
-    ) -> int:
-        budget, queue = self._worker_admission.budget, self._queue
-        if now < self._last_accept_time + budget.retry_pause_seconds:
-            # A readable socket would start rounds without end, and starve the worker's other threads.
-            self._set_polled_events(listening, 0)
-            asyncio.get_running_loop().call_later(
-                _PAUSED_POLL_SECONDS, self._set_polled_events, listening, READABLE
-            )
-            return 0
-        self._last_accept_time, pending_count = now, 0
-        for _ in range(max_count):
-            if len(queue) >= budget.retry_handshake_count:
-                break
-            if not (pending_count := super()._accept_sockets(listening, now, 1, min_count)):
-                break
-            min_count = 0
-            if queue and has_peer_closed(queue[-1].socket):
-                shed_connection(queue.pop())
-        return pending_count
+    def _start_connections(self, now: float) -> None:
+        if self._may_start_connections(now):
+            self._last_start_time = now
+            super()._start_connections(now)
+        if self._queue and not self._next_poll:
+            self._next_poll = asyncio.get_running_loop().call_later(_PAUSED_POLL_SECONDS, self._poll_queue)
+
+    def _poll_queue(self) -> None:
+        self._next_poll = None
+        if self._queue:  # A stopped server has emptied it.
+            self.rounds.request_round()

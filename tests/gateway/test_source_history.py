@@ -1,0 +1,54 @@
+import pytest
+
+from splitrank.gateway.https.source_history import RETRYING, SCROLLING, UNKNOWN, SourceHistory
+
+HOST = "192.0.2.1"
+
+
+def create_history(path=None):
+    return SourceHistory(path, worker_count=1, max_sync_age_seconds=150)
+
+
+@pytest.mark.parametrize("start_time", [0.5, 2**20 - 5.0, 1.8e9])  # The second is just before the ticks wrap.
+@pytest.mark.parametrize("host", [HOST, "2001:db8::1"])
+def test_priority_follows_the_last_event_and_its_age(host, start_time):
+    history = create_history()
+
+    def list_priorities():
+        return [history.get_priority(host, start_time + age) for age in (0.1, 0.33, 9, 12, 149, 151)]
+
+    assert set(list_priorities()) == {UNKNOWN}
+    history.record_reset(host, start_time)
+    assert list_priorities() == [UNKNOWN, RETRYING, RETRYING, UNKNOWN, UNKNOWN, UNKNOWN]
+    history.record_sync(host, start_time)
+    assert list_priorities() == [UNKNOWN, *[SCROLLING] * 4, UNKNOWN]
+    history.record_reset(host, start_time + 200)
+    assert history.get_priority(host, start_time + 201) == RETRYING
+
+
+def test_flood_of_resets_takes_no_priority_from_a_scrolling_device():
+    history = create_history()
+    hosts = [f"10.0.{index >> 8}.{index & 255}" for index in range(5000)]
+    for host in hosts:
+        history.record_sync(host, 100)
+    initial_priorities = [history.get_priority(host, 160) for host in hosts]
+    for index in range(20_000):
+        history.record_reset(f"2001:db8::{index:x}", 159)
+    history.record_reset(hosts[0], 159)
+    assert [history.get_priority(host, 160) for host in hosts] == initial_priorities
+    assert initial_priorities.count(SCROLLING) > 0.99 * len(hosts)
+
+
+@pytest.mark.parametrize("record_event", [SourceHistory.record_sync, SourceHistory.record_reset])
+def test_address_of_many_devices_has_no_priority(record_event):
+    history = create_history()
+    for step in range(100):
+        assert history.get_priority(HOST, 100 + step / 10) == UNKNOWN
+        record_event(history, HOST, 100 + step / 10)
+
+
+def test_workers_share_the_file_and_work_without_it(tmp_path):
+    create_history(tmp_path / "history").record_sync(HOST, 100)
+    assert create_history(tmp_path / "history").get_priority(HOST, 160) == SCROLLING
+    (history := create_history(tmp_path / "missing" / "history")).record_sync(HOST, 100)
+    assert history.get_priority(HOST, 160) == SCROLLING
