@@ -13,6 +13,7 @@ import pytest
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.processes import suspend_process
 from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.membership.connections import open_stores
 from splitrank.store.etcd_client import DivergedCopyError
 from splitrank.store.interface import StoreUnavailableError
@@ -70,10 +71,17 @@ async def test_flipped_bit_changes_no_answer_and_its_member_is_rebuilt(tmp_path,
 
 
 @pytest.mark.parametrize("field", ["value", "revision", "version"])
-async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path, field):
+async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path, monkeypatch, field):
+    async def check_after_decision(supervisor):
+        """The leader's first check, 10 s after its start, would repair it before a slow follower returns."""
+        await has_decision.wait()
+        return await check_integrity(supervisor)
+
     async def is_follower_removed():
         return len((await cluster.wait_for_report(leader)).members) == 2
 
+    has_decision, check_integrity = asyncio.Event(), MemberSupervisor._check_integrity
+    monkeypatch.setattr(MemberSupervisor, "_check_integrity", check_after_decision)
     async with EtcdCluster(tmp_path, settings={"store": {"absent_member_timeout_seconds": 2}}) as cluster:
         await write_value(cluster, KEY, VALUE)
         leader = await cluster.find_leader()
@@ -87,6 +95,7 @@ async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path, field):
             return report and (report.is_running or "differ" in report.state) and report.state
 
         assert ("differ" in await wait_until(get_decision)) == (field != "version")  # No client reads it.
+        has_decision.set()
         await cluster.wait_until_healthy()
         assert await cluster.stores.control.get_value(KEY) == VALUE
 

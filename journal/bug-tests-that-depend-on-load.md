@@ -1,0 +1,11 @@
+# Two tests failed on a starved machine although the product was right
+
+CI found both.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `test_rebuild_does_not_copy_a_corrupt_leader` | A member checks its own copy 10 s after its start. If the follower returned later, the leader had already been repaired, and no copies differed. A delay of 14 s before the return failed the test | The test holds those checks until the follower has decided. With the same delay, it passes |
+| `test_training_has_the_same_pauses_with_and_without_taps` | It needs one of 30 trials in which no other task takes 10 ms of real time. Beside three other test processes on two cores, 1 and 2 of 30 trials were such | The test is unchanged. CI runs it on the cores that it reserves for tests of real durations |
+
+Two more failures of that run have no fix. `test_graceful_shutdown_of_four_nodes_after_a_lost_fifth` logged a lost quorum around
+the stop, which waits only 15 s for the removal of the lost voter. A quota test got no status from etcd within 1 s.
