@@ -1,6 +1,8 @@
 """Reads that hang, in real threads."""
 
 import asyncio
+import os
+import sys
 import threading
 
 import pytest
@@ -8,6 +10,7 @@ import pytest
 from splitrank.files import directory
 from splitrank.files.disk_guard import DiskGuard, DiskStalledError
 from splitrank.files.entries import FileEntry
+from splitrank.runtime import priorities
 
 
 async def test_hung_reads_leave_the_default_executor_free(tmp_path, monkeypatch):
@@ -37,3 +40,13 @@ async def test_guard_refuses_reads_only_while_a_cancelled_one_hangs(tmp_path):
     ):
         await asyncio.sleep(0.01)
     guard.check_progress()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has a nice value for each thread")
+async def test_calls_have_the_priority_of_long_computations(tmp_path, monkeypatch):
+    base_niceness = os.nice(0)
+    monkeypatch.setattr(priorities, "_bulk_niceness", None)
+    assert await DiskGuard(tmp_path).run_call(os.nice, 0) == base_niceness
+    priorities.set_bulk_niceness(19)
+    assert await DiskGuard(tmp_path).run_call(os.nice, 0) == 19
+    assert os.nice(0) == base_niceness

@@ -5,7 +5,6 @@ import contextlib
 import os
 import sys
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from enum import StrEnum
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -13,6 +12,7 @@ from typing import IO, NamedTuple
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment
 from splitrank.protocol.digests import compute_digest
+from splitrank.runtime.priorities import create_bulk_executor, set_bulk_niceness
 from splitrank.runtime.resources import CORE_CAPACITY_VARIABLE, get_core_capacity, get_worker_count
 
 ROLE_INDEX_VARIABLE = "SPLITRANK_ROLE_INDEX"
@@ -53,9 +53,8 @@ def set_batch_policy(config: NodeConfig, *, is_batch: bool) -> None:
 def lower_thread_priority(config: NodeConfig) -> bool:
     """Keep the work of `asyncio.to_thread` from stalling gateways. Return whether priorities are in use."""
     if is_enabled := bool(config.gateway.niceness) and sys.platform == "linux":
-        increment = max(config.gateway.bulk_niceness - os.nice(0), 0)
-        executor = ThreadPoolExecutor(initializer=os.nice, initargs=(increment,))
-        asyncio.get_running_loop().set_default_executor(executor)
+        set_bulk_niceness(config.gateway.bulk_niceness)
+        asyncio.get_running_loop().set_default_executor(create_bulk_executor())
     return is_enabled
 
 

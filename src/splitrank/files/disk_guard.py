@@ -7,13 +7,13 @@ work that needs no disk.
 import asyncio
 import contextvars
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
 
 from splitrank.environment import get_environment, get_monotonic_time
 from splitrank.runtime.events import discard_future
+from splitrank.runtime.priorities import create_bulk_executor
 from splitrank.store.interface import StoreUnavailableError
 
 _THREAD_COUNT = 16
@@ -31,7 +31,7 @@ class DiskGuard:
 
     def __init__(self, path: Path, stall_seconds: float = 10.0) -> None:
         self._path, self._stall_seconds = path, stall_seconds
-        self._executor = ThreadPoolExecutor(_THREAD_COUNT, thread_name_prefix="disk")
+        self._executor = create_bulk_executor(_THREAD_COUNT, "disk")
         self._start_times: dict[asyncio.Future[Any], float] = {}  # Of the unfinished reads, oldest first.
 
     def check_progress(self) -> None:
