@@ -26,7 +26,7 @@ from splitrank.candidates.item_groups import RELATED_SCORE
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import RETENTION_SECONDS, PackStore, list_checkpoints
 from splitrank.candidates.samples import SAMPLE_SCORE
-from splitrank.candidates.steps import compute_steps, read_library
+from splitrank.candidates.steps import generate_steps, read_library
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.pages import PAGE_SIZE, PageSets
 from splitrank.catalog.patches import ItemPatch
@@ -475,7 +475,7 @@ def test_step_that_a_region_shares_equals_its_own_reading_of_the_catalog():
     for index in range(200):
         patch = ItemPatch(f"item-{rng.randrange(12)}", draw_values(rng))
         catalog.apply_changes([patch if index else create_item(40)], plans_libraries=not index)
-        steps = compute_steps(steps, catalog.view, catalog.revision)
+        steps = list(generate_steps(steps, catalog.view, catalog.revision))
         for step in steps[1:]:
             expected = read_library(catalog.view, catalog.revision, step.encoder.region, b"")
             assert np.array_equal(step.slot_revisions, expected.slot_revisions)

@@ -1,6 +1,7 @@
 import asyncio
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.view import PRICES
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.environment import get_monotonic_time
@@ -138,3 +140,71 @@ async def test_withdrawal_does_not_wait_for_a_starved_thread(tmp_path, monkeypat
         finally:
             may_continue.set()
             await refresh
+
+
+async def test_small_withdrawal_needs_no_thread(tmp_path, monkeypatch):
+    items = [create_item(index, regions=("DE", "FR")[: index % 3]) for index in range(50)]
+    async with open_catalog(tmp_path, items) as catalog:
+        replica, loop = CatalogReplica(catalog.store, tmp_path), asyncio.get_running_loop()
+        await replica.refresh()
+        regions = [replica.get_index(replica.newest_space).get_region(name) for name in ("", "DE", "FR")]
+        revision = (await catalog.writer.apply_changes([], ["item-2"])).revision
+        await replica.check_withdrawals()
+        blocked_executors, run_in_executor = (None, replica._budget.executor), loop.run_in_executor
+
+        def run_unless_blocked(executor, *call):
+            return loop.create_future() if executor in blocked_executors else run_in_executor(executor, *call)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(loop, "run_in_executor", run_unless_blocked)
+            refresh = asyncio.create_task(replica.refresh())
+            try:
+                await wait_until(lambda: replica.revision == revision)
+            finally:
+                refresh.cancel()
+        assert [region.library.encoder.revision for region in regions] == [revision] * 3
+
+
+async def test_withdrawal_does_not_wait_for_the_release_of_an_earlier_revision(tmp_path, monkeypatch):
+    async with open_catalog(tmp_path, list(map(create_item, range(50)))) as catalog:
+        replica, to_thread = CatalogReplica(catalog.store, tmp_path), asyncio.to_thread
+        await replica.refresh()
+        revision = (await catalog.writer.apply_changes([ItemPatch("item-2", {"price": "9.00"})], [])).revision
+
+        async def block_after_adoption(function, *arguments):
+            await (asyncio.Future() if replica.revision == revision else asyncio.sleep(0))
+            return await to_thread(function, *arguments)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(replica_module, "asyncio", SimpleNamespace(**vars(asyncio)))
+            replica_module.asyncio.to_thread = block_after_adoption
+            refresh = asyncio.create_task(replica.refresh())
+            try:
+                await wait_until(lambda: replica.revision == revision)
+                await catalog.writer.apply_changes([], ["item-1"])
+                await replica.check_withdrawals()
+                await wait_until(refresh.done)
+            finally:
+                refresh.cancel()
+
+
+@pytest.mark.virtual_time
+async def test_small_deltas_are_read_concurrently(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.blobs._MAX_INLINE_BYTES", 0)
+    async with open_catalog(tmp_path, list(map(create_item, range(300)))) as catalog:
+        builder = RevisionBuilder(catalog.store, tmp_path / "worker")
+        await builder.load_view(decode_head(await catalog.store.get_value(HEAD_KEY)))
+        for count in (200, 1):
+            await catalog.writer.apply_changes([create_item(300 + count + each) for each in range(count)], [])
+        head, get_blob = decode_head(await catalog.store.get_value(HEAD_KEY)), builder.blobs.get_blob
+        start_times = []
+
+        async def get_blob_slowly(blob):
+            start_times.append(get_monotonic_time())
+            await asyncio.sleep(1)
+            return await get_blob(blob)
+
+        monkeypatch.setattr(builder.blobs, "get_blob", get_blob_slowly)
+        assert len((await builder.load_view(head)).segments) == len(head.index)
+        assert len(start_times) > 1
+        assert max(start_times) - min(start_times) < 1

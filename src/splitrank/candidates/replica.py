@@ -1,9 +1,9 @@
 """A read-only copy of the catalog that follows the store."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+import math
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -19,7 +19,7 @@ from splitrank.catalog.announcements import AnnouncementFollower
 from splitrank.catalog.blobs import BlobReference
 from splitrank.catalog.expired_offers import create_provisional_view
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
-from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.revisions import SMALL_DELTA_BYTES, RevisionBuilder
 from splitrank.catalog.small_blobs import SmallBlobCache
 from splitrank.catalog.view import EXPIRATIONS, CatalogView
 from splitrank.environment import get_monotonic_time, get_unix_time
@@ -34,11 +34,13 @@ _IMPORTED_READ_AGE_SECONDS = 60.0
 # An expiration is usually committed and adopted by then, which spares the caches their provisional rows.
 _EXPIRATION_DELAY_SECONDS = 0.8
 _TIMER_MARGIN_SECONDS = 0.01
+_MAX_SLICE_SECONDS = 0.02
+_MAX_SMALL_CHANGE_BYTES = 2 * SMALL_DELTA_BYTES  # Commits merge small deltas up to about this size.
 _ANNOUNCEMENT_RETENTION_SECONDS = 120.0  # Of a loaded blob that no head has named yet.
 _MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
 
 _Result = TypeVar("_Result")
-_Revisions = dict[bytes, list[PreparedRevision]]  # By feature space.
+_Revisions = list[tuple[bytes, PreparedRevision]]  # Each with its feature space.
 
 _REPLICAS = Gauge(
     "splitrank_catalog_replicas", "Gateway workers that follow the catalog.", multiprocess_mode="livesum"
@@ -211,26 +213,40 @@ class CatalogReplica(KeyFollower):
             # All workers read at the same times, because each refuses a device that has a later revision.
             await wait_for_event(self._has_pending_withdrawal, -get_unix_time() % self._adoption_interval)
 
-    async def _run_in_thread(
-        self, create_function: Callable[[], Callable[[], _Result]], *, is_urgent: bool = False
-    ) -> _Result:
-        """The default threads yield to a busy event loop, which a withdrawal cannot wait for.
+    async def _wait_until_withdrawal(self, call: asyncio.Future[Any]) -> bool:
+        """Return whether `call` finished first. A withdrawal cannot wait for a thread of low priority."""
+        withdrawal = asyncio.ensure_future(self._has_pending_withdrawal.wait())
+        try:
+            await asyncio.wait([call, withdrawal], return_when=asyncio.FIRST_COMPLETED)
+            return call.done()
+        finally:
+            discard_future(call)
+            discard_future(withdrawal)
 
-        A thread's priority cannot be raised, so a withdrawal starts a second function beside the first.
+    async def _compute_results(
+        self, create_iterator: Callable[[], Iterator[_Result]], *, is_small: bool, is_urgent: bool = False
+    ) -> list[_Result]:
+        """A thread's priority cannot be raised, so a withdrawal starts a second iterator beside the first.
+
+        With `is_small`, that runs on the event loop, because a thread waits for a round of syncs whenever
+        NumPy has released the GIL. See journal/stalls.md.
         """
         loop = asyncio.get_running_loop()
         if not (is_urgent or self._has_pending_withdrawal.is_set()):
-            call = loop.run_in_executor(None, create_function())
-            withdrawal = asyncio.ensure_future(self._has_pending_withdrawal.wait())
-            futures: list[asyncio.Future[Any]] = [call, withdrawal]
-            try:
-                await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
-                if call.done():
-                    return call.result()
-            finally:
-                discard_future(call)
-                discard_future(withdrawal)
-        return await loop.run_in_executor(self._budget.executor, create_function())
+            call = loop.run_in_executor(None, list, create_iterator())
+            if await self._wait_until_withdrawal(call):
+                return call.result()
+        if not is_small:
+            return await loop.run_in_executor(self._budget.executor, list, create_iterator())
+        results, yield_time = [], -math.inf
+        for result in create_iterator():
+            results.append(result)
+            # It runs for as long as the last rounds did, so that a backlog of syncs cannot starve it.
+            if (start_time := get_monotonic_time()) >= yield_time:
+                await asyncio.sleep(0)
+                now = get_monotonic_time()
+                yield_time = now + min(now - start_time, _MAX_SLICE_SECONDS)
+        return results
 
     async def _expire_offers(self) -> None:
         """Dates are whole seconds. Their commit may be late, and does not happen in an outage."""
@@ -244,7 +260,7 @@ class CatalogReplica(KeyFollower):
         if self._state and self._committed_view:
             view = await self._hide_expired_offers(self._committed_view, self.revision)
             if (state := self._state._replace(view=view)).row_revision > self._state.row_revision:
-                self._set_state(state, await self._prepare_indexes(state))
+                self._set_state(state, await self._prepare_indexes(state, is_small=False))
 
     async def _hide_expired_offers(self, view: CatalogView, revision: int) -> CatalogView:
         if not (self._get_served_time and view.get_chain(EXPIRATIONS).tables):
@@ -254,23 +270,30 @@ class CatalogReplica(KeyFollower):
             self._budget.executor, create_provisional_view, view, revision, unix_time
         )
 
-    async def _prepare_indexes(self, state: CatalogState) -> _Revisions:
-        def prepare_revisions() -> Callable[[], _Revisions]:
+    async def _prepare_indexes(self, state: CatalogState, *, is_small: bool) -> _Revisions:
+        def prepare_revisions() -> Iterator[tuple[bytes, PreparedRevision]]:
             preparations = {tag: index.prepare_state(state) for tag, index in self._indexes.items()}
-            return lambda: {tag: create() for tag, create in preparations.items()}
+            return ((tag, revision) for tag, revisions in preparations.items() for revision in revisions)
 
-        return await self._run_in_thread(prepare_revisions, is_urgent=state.revision == self.revision)
+        is_urgent = state.revision == self.revision
+        return await self._compute_results(prepare_revisions, is_small=is_small, is_urgent=is_urgent)
 
     def _set_state(self, state: CatalogState, revisions: _Revisions) -> None:
         self._state = state
         for feature_space, index in self._indexes.items():
-            index.adopt_state(state, revisions[feature_space])
+            index.adopt_state(state, [revision for tag, revision in revisions if tag == feature_space])
+
+    def _is_small_change(self, head: CatalogHead) -> bool:
+        """Return whether `head` only adds or merges small deltas."""
+        if self.head is None or self.head.index[0] != head.index[0]:
+            return False
+        return sum(blob.size for blob in {*head.index} - {*self.head.index}) <= _MAX_SMALL_CHANGE_BYTES
 
     async def _adopt_head(self, head: CatalogHead) -> None:
-        view = await self._builder.load_view(head)
+        view, is_small = await self._builder.load_view(head), self._is_small_change(head)
         if self._orders is None or self._orders.sources != OrderIndex.list_sources(view):
-            self._orders = await self._run_in_thread(lambda: partial(OrderIndex, view))
-        checkpoints = await self._run_in_thread(lambda: partial(list_checkpoints, view))
+            [self._orders] = await self._compute_results(lambda: map(OrderIndex, [view]), is_small=is_small)
+        [checkpoints] = await self._compute_results(lambda: map(list_checkpoints, [view]), is_small=is_small)
         async with self._state_lock:  # Offers keep expiring while the blobs load.
             await self._adopt_view(head, view, self._orders, checkpoints)
 
@@ -288,7 +311,7 @@ class CatalogReplica(KeyFollower):
             head.catalog_id,
             head.lost_revisions,
         )
-        revisions = await self._prepare_indexes(state)
+        revisions = await self._prepare_indexes(state, is_small=self._is_small_change(head))
         new_indexes = {
             tag: CandidateIndex(tag, state, self._budget, self._indexes.values())
             for tag in head.feature_spaces
@@ -318,4 +341,5 @@ class CatalogReplica(KeyFollower):
         }
         self._builder.release_unused_blobs(head, self._announced_blobs)
         # Unmapping a large file takes milliseconds.
-        await asyncio.to_thread(lambda: [each.clear() for each in (revisions, old_states)])
+        release = asyncio.to_thread(lambda: [each.clear() for each in (revisions, old_states)])
+        await self._wait_until_withdrawal(asyncio.ensure_future(release))

@@ -1,6 +1,6 @@
 """When each slot of a region's library last changed, and how that follows from one view to the next."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -145,8 +145,10 @@ def compute_step(
     return _create_step(previous, encoder, categories, revisions, changed_items, slots)
 
 
-def compute_steps(last_steps: Iterable[LibraryStep], view: CatalogView, revision: int) -> list[LibraryStep]:
+def generate_steps(
+    last_steps: Iterable[LibraryStep], view: CatalogView, revision: int
+) -> Iterator[LibraryStep]:
     steps: dict[str, LibraryStep] = {}
     for step in sorted(last_steps, key=lambda step: step.encoder.region):
         steps[step.encoder.region] = compute_step(step, view, revision, steps.get(DEFAULT_REGION))
-    return list(steps.values())
+        yield steps[step.encoder.region]

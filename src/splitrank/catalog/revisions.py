@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from splitrank.catalog.announcements import announce_blob
-from splitrank.catalog.blobs import MIN_THREADED_BYTES, BlobReference, BlobStore
+from splitrank.catalog.blobs import MIN_CACHED_BYTES, MIN_THREADED_BYTES, BlobReference, BlobStore
 from splitrank.catalog.encoder import ItemEncoder, deserialize_encoder
 from splitrank.catalog.head import (
     FORMAT_VERSION,
@@ -122,6 +122,14 @@ class RevisionBuilder:
             self._decoded[blob] = await asyncio.to_thread(decode_segment, content)
 
     async def load_view(self, head: CatalogHead) -> CatalogView:
+        """Small blobs are read concurrently, because a withdrawal waits for each read of the store."""
+        blobs = [each for each in head.index if not each.content and each.size < MIN_CACHED_BYTES]
+        if len(missing_blobs := [each for each in blobs if each not in self._decoded]) > 1:
+            for result in await asyncio.gather(
+                *map(self.load_segment, missing_blobs), return_exceptions=True
+            ):
+                if isinstance(result, BaseException):
+                    raise result
         return CatalogView([await self.load_segment(blob) for blob in head.index])
 
     async def load_encoders(self, head: CatalogHead) -> dict[bytes, ItemEncoder]:
