@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fixtures.catalog import IndexClient, create_item
 from fixtures.feed_settings import LocalShop, create_experiment
 from fixtures.scripted_gateway import START_TIME, VirtualPhone
+from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.segments import TableChain
@@ -273,3 +274,45 @@ def test_combinations_of_arms_follow_the_catalog_together(monkeypatch):
                     TableChain, "get_rows", lambda *inputs: read_counts.append(1) or get_rows(*inputs)
                 )
     assert len({client.cache.state.rules.campaigns for client in clients}) > 8 and not read_counts
+
+
+def test_change_of_a_promoted_price_encodes_no_whole_item_again(shop, monkeypatch):
+    shop.set_campaign("a", "boost", range(1560, 1580), interval=1, label="Ad")
+    shop.open_phone()
+    shop.catalog.apply_changes([ItemPatch("item-1565", {"price": "1.00"})])
+    slot_counts, read_whole_items = [], FrameEncoder.read_whole_items
+
+    def count_slots(encoder, slots, *arguments):
+        slot_counts.append(len(slots) * (len(encoder.plan.item_numbers) == 20))
+        return read_whole_items(encoder, slots, *arguments)
+
+    monkeypatch.setattr(FrameEncoder, "read_whole_items", count_slots)
+    prices = {tile.item_id: tile.price for tile in shop.open_phone().device.get_next_tiles(20)}
+    assert prices["item-1565"] == "1.00" and not any(slot_counts)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_inherited_promoted_frames_give_new_and_returning_devices_the_current_offers(shop, seed):
+    random, items = Random(seed), {index: create_item(index) for index in range(1560, 1580)}
+    shop.set_campaign("a", "boost", items, interval=1, label="Ad")
+    phones = [shop.open_phone() for _ in range(4)]
+    for step in range(24):
+        index = random.choice(list(items))
+        changes = [
+            {"price": f"{step + 1}.50"},
+            {"available": not items[index].available},
+            {"title": str(step)},
+        ]
+        items[index] = replace(items[index], **random.choices(changes, [8, 4, 1])[0])
+        shop.catalog.apply_changes([items[index]])
+        if step == 12:
+            shop.model = replace(shop.model, version=2, feature_space=shop.catalog.reencode())
+            shop.apply_settings()
+        (phone := random.choice(phones)).sync_again()
+        phone.device.end_session()
+        phone.device.start_session()
+        expected = {each.item_id: (each.title, each.price) for each in items.values() if each.available}
+        for device in (phone.device, shop.open_phone().device):
+            tiles = [tile for tile in device.get_next_tiles(21) if tile.label]
+            assert {tile.item_id: (tile.title, tile.price) for tile in tiles} == expected
+            assert all(tile.item["vector"].any() for tile in tiles)

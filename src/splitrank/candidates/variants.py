@@ -1,5 +1,6 @@
 """The rules of a device's arms and campaigns, and their promoted items, as cached response fields."""
 
+from bisect import bisect_right
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from itertools import accumulate, chain, pairwise, starmap
@@ -36,6 +37,7 @@ from splitrank.protocol.rules import (
     FeedRules,
     RuleAction,
 )
+from splitrank.protocol.sync_body import MAX_PROMOTED_UPDATE_COUNT
 from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
 
@@ -43,6 +45,8 @@ _MAX_PROMOTED_TEXT_BYTES = 750_000  # With SKU codes. A response also has room f
 _MAX_UPDATE_BYTES = 1 << 17  # For each library.
 _MAX_LIBRARY_BYTES = 64 << 20  # For all of them.
 _LIBRARY_OVERHEAD_BYTES, _BYTES_PER_ITEM = 8192, 128
+_MAX_APPENDED_CHANGE_COUNT = 16
+_MAX_EXCESS_CHANGE_FRACTION = 0.25  # Of inherited frames that start before the requested revision.
 _MAX_COMPARED_COUNT = 4096  # After more changes, reading the items of the campaigns is faster.
 
 
@@ -65,10 +69,42 @@ class PromotedItems:
         changes = list(Change)[: Change.RELATED]
         self._revisions = replace(encoder, plan=plan).read_slot_revisions(plan.sorted_slots, None, changes)
         self.counts = ChangeCounts(0)
-        self.counts.add_changes(tally_changes(np.concatenate(self._revisions[: Change.RELATED]), 0))
+        self._change_revisions = np.concatenate(self._revisions[: Change.RELATED])
+        self.counts.add_changes(tally_changes(self._change_revisions, 0))
+        self._inherited_revisions: list[int] = []  # Keys of `_frames`, ascending.
         self._frames: dict[int, Frames] = {}  # By starting revision. They outlast the feature space.
         self._updates: dict[bytes, FragmentTable] = {}  # This and the next are by feature space.
         self._vectors: dict[bytes, bytes] = {}
+
+    def _count_changes(self, since_revision: int) -> int:
+        return int(np.count_nonzero(self._change_revisions > since_revision))
+
+    def inherit_frames(self, previous: "PromotedItems", encoder: FrameEncoder) -> None:
+        """Append a few changes to the frames of `previous`, which has the same `key`.
+
+        Otherwise one new price would make every worker encode hundreds of frames at the same time.
+        """
+        changed_slots = find_changed_slots(self._revisions, previous.last_revision)
+        is_small = 0 < self._count_changes(previous.last_revision) <= _MAX_APPENDED_CHANGE_COUNT
+        if not (previous._frames and is_small) or len(changed_slots.items):  # Only a first frame has vectors.
+            return
+        tail = replace(encoder, plan=self._plan).encode_overlay(changed_slots, MAX_RESPONSE_BYTES)
+        for since_revision, frames in previous._frames.items():
+            # A refill adds one table.
+            if (frame_count := frames.frame_count + tail.frame_count) < MAX_PROMOTED_UPDATE_COUNT:
+                self._frames[since_revision] = frames._replace(
+                    content=frames.content + tail.content, frame_count=frame_count, revision=tail.revision
+                )
+        self._inherited_revisions = sorted(self._frames)
+
+    def _find_frames(self, since_revision: int) -> Frames | None:
+        """A change moves the revisions that cursors are rounded to, so inherited frames may start earlier."""
+        index = bisect_right(self._inherited_revisions, since_revision)
+        if index and since_revision not in self._frames:
+            start_revision, count = self._inherited_revisions[index - 1], self._count_changes(since_revision)
+            if self._count_changes(start_revision) - count <= _MAX_EXCESS_CHANGE_FRACTION * count:
+                return self._frames[start_revision]
+        return self._frames.get(since_revision)
 
     def count_bytes(self) -> int:
         contents = *(each.content for each in self._frames.values()), *self._vectors.values()
@@ -87,7 +123,7 @@ class PromotedItems:
     def encode_updates(self, encoder: FrameEncoder, since_revision: int, *, refills_vectors: bool) -> bytes:
         """Return the fields with what changed after `since_revision`; for 0, with every item."""
         encoder = replace(encoder, plan=self._plan)
-        if (frames := self._frames.get(since_revision)) is None:
+        if (frames := self._find_frames(since_revision)) is None:
             changed_slots = find_changed_slots(self._revisions, since_revision)
             frames = encoder.encode_overlay(changed_slots, MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES)
             if (
@@ -179,7 +215,9 @@ class CampaignTracker:
         last_revision = max([state.last_revisions[index] for index in indexes], default=0)
         key = encoder.region, self.join_promoted_items(state, indexes)
         if (library := self._libraries.get_value(key)) is None or library.last_revision != last_revision:
-            library = PromotedItems(encoder, key[1], last_revision)
+            previous, library = library, PromotedItems(encoder, key[1], last_revision)
+            if previous:
+                library.inherit_frames(previous, encoder)
             self._libraries.add_value(key, library, library.count_bytes())
         return library
 
