@@ -24,6 +24,7 @@ _HEADER_LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 8  # NumPy copies a whole unaligned array before it searches it.
 _JOIN_BATCH_SIZE = 10_000
 _MIN_SORTED_KEY_COUNT = 512  # A search for ascending keys is several times as fast.
+_MIN_SCANNED_KEY_COUNT = 4096
 
 Keys = NDArray[np.unsignedinteger]
 
@@ -203,6 +204,19 @@ class TableChain:
                 yield table, key_indexes[is_found], row_indexes[is_found]
                 keys, key_indexes = keys[~is_found], key_indexes[~is_found]
 
+    def _scan_rows(self, keys: NDArray[np.integer]) -> Iterator[tuple[Table, IndexArray, IndexArray]]:
+        """Like `_locate_rows` for strictly ascending `keys`, but with replaced rows too, oldest first.
+
+        It searches a smaller table's keys in `keys`, so a delta costs its own size.
+        """
+        for table in self.tables:
+            if len(table.keys) < len(keys) // 2 and np.can_cast(table.keys.dtype, keys.dtype):
+                key_indexes = keys.searchsorted(table.keys.astype(keys.dtype, copy=False))
+                row_indexes = np.flatnonzero(keys.take(key_indexes, mode="clip") == table.keys)
+                yield table, key_indexes[row_indexes], row_indexes
+            else:
+                yield from TableChain([table])._locate_rows(keys)
+
     @cached_property
     def _key_buffers(self) -> list[tuple[Table, memoryview, int, int]]:
         """Each table with its keys, their last index, and the number of absent keys below the last."""
@@ -233,7 +247,8 @@ class TableChain:
     def get_rows(self, keys: NDArray[np.integer], dtype: np.dtype[np.void]) -> NDArray[np.void]:
         """Return the columns that `dtype` names, with zeros for an absent key."""
         rows = np.zeros(len(keys), dtype)
-        for table, key_indexes, row_indexes in self._locate_rows(keys):
+        is_scan = len(keys) >= _MIN_SCANNED_KEY_COUNT and (keys[1:] > keys[:-1]).all()
+        for table, key_indexes, row_indexes in self._scan_rows(keys) if is_scan else self._locate_rows(keys):
             for name in dtype.names or ():
                 rows[name][key_indexes] = table.columns[name].take(row_indexes, axis=0)
         return rows
