@@ -37,7 +37,7 @@ from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.progress import record_progress
 from splitrank.runtime.secrets import SecretFiles
-from splitrank.runtime.ticks import get_tick_delay
+from splitrank.runtime.ticks import INSPECTION_PHASE_SECONDS, REPORT_PHASE_SECONDS, get_tick_delay
 from splitrank.store.fencing import FencedError, fence_store
 from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
@@ -71,9 +71,13 @@ LAST_PUBLICATION_TIME = Gauge(
 logger = logging.getLogger(__name__)
 
 
-async def _repeat_action(action: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+async def _repeat_action(
+    action: Callable[[], Awaitable[None]], interval_seconds: float, phase_seconds: float = 0.0
+) -> None:
     while True:
-        due_time = get_monotonic_time() + get_tick_delay(interval_seconds, min_seconds=interval_seconds / 2)
+        due_time = get_monotonic_time() + get_tick_delay(
+            interval_seconds, phase_seconds=phase_seconds, min_seconds=interval_seconds / 2
+        )
         with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
             await action()
         await asyncio.sleep(due_time - get_monotonic_time())
@@ -191,8 +195,10 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             versions.run,
             lambda: _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
             lambda: _repeat_action(follow_nodes, HEARTBEAT_INTERVAL_SECONDS / 10),
-            lambda: _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
-            lambda: _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
+            lambda: _repeat_action(
+                inspector.inspect_members, _REPORT_INTERVAL_SECONDS, INSPECTION_PHASE_SECONDS
+            ),
+            lambda: _repeat_action(share_report, _REPORT_INTERVAL_SECONDS, REPORT_PHASE_SECONDS),
             lambda: _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
             lambda: run_admin_listener(
                 operator,

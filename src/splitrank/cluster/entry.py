@@ -179,8 +179,8 @@ def main() -> None:
         os.nice(config.gateway.niceness)  # Before any thread starts: on Linux, each has its own value.
         set_batch_policy(config, is_batch=False)
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
-    # In a worker, a scan of 50,000 objects would delay syncs by 60 ms. Its full collections are as rare.
-    gc.set_threshold(*((1500, 0, 2000) if role is Role.GATEWAY else (50_000,)))
+    # A scan of 50,000 objects would delay syncs by 60 ms, in a worker or in a process that outranks it.
+    gc.set_threshold(*((1500, 0, 2000) if role is Role.GATEWAY else (5000, 10, 100)))
     # While a thread encodes, the event loop waits this long for the GIL after each system call.
     sys.setswitchinterval(0.0003)
     slot = get_process_slot(config, role, int(os.environ[ROLE_INDEX_VARIABLE]))

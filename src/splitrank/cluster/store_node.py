@@ -25,7 +25,7 @@ from splitrank.membership.connections import open_group_store
 from splitrank.membership.placement import get_supervised_groups
 from splitrank.membership.topology import TOPOLOGY_KEY, decode_topology, get_topology, save_topology
 from splitrank.runtime.secrets import SecretFiles
-from splitrank.runtime.ticks import sleep_until_tick
+from splitrank.runtime.ticks import GOSSIP_PHASE_SECONDS, sleep_until_tick
 from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_maintenance import MAINTENANCE_INTERVAL_SECONDS, SpaceMaintainer
 from splitrank.store.interface import Store, StoreUnavailableError
@@ -68,7 +68,7 @@ async def _gossip_topology(config: NodeConfig, client: PeerClient) -> NoReturn:
         await asyncio.gather(
             *(exchange_with(node) for node in get_topology(config).nodes if node.name != config.name)
         )
-        await sleep_until_tick(_GOSSIP_INTERVAL_SECONDS)
+        await sleep_until_tick(_GOSSIP_INTERVAL_SECONDS, phase_seconds=GOSSIP_PHASE_SECONDS)
 
 
 async def _maintain_external_group(config: NodeConfig, store: EtcdStore) -> NoReturn:

@@ -58,7 +58,7 @@ from splitrank.membership.lost_nodes import add_lost_names, get_lost_names
 from splitrank.membership.placement import get_client_url, get_files_directory
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import discard_future
-from splitrank.runtime.ticks import sleep_until_tick
+from splitrank.runtime.ticks import MEMBER_POLL_PHASE_SECONDS, sleep_until_tick
 from splitrank.store.etcd_client import (
     REQUEST_TIMEOUT_SECONDS,
     DivergedCopyError,
@@ -565,7 +565,10 @@ class MemberSupervisor:
             # Integrity checks are apart, because two corrupt members that check at once both wait.
             is_aligned = delay in _ALIGNED_DELAYS and run_task != self._check_integrity
             is_aligned &= self._has_leader and not self._is_change_recent()
-            await (sleep_until_tick if is_aligned else asyncio.sleep)(delay)
+            phase_seconds = 0.0 if run_task == self._probe_local_member else MEMBER_POLL_PHASE_SECONDS
+            await (
+                sleep_until_tick(delay, phase_seconds=phase_seconds) if is_aligned else asyncio.sleep(delay)
+            )
             try:
                 delay = await run_task()
             except _TRANSIENT_ERRORS as error:
