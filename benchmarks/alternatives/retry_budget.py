@@ -2,8 +2,8 @@
 
 It runs the real scheduler in virtual time. Each of three zones has one gateway, whose CPU time is a token
 bucket. Every packet takes `packet_cost` of a mean session's time, also if it is dropped. A kind of datagram
-is served only while the bucket is fuller than its reserve. All connections use the main port, where those of
-scrolling devices come first. A served one costs four datagrams. Any other costs five packets, and is reset
+is served only while the bucket is fuller than its reserve. On the main port, the connections of scrolling
+devices come first. A served connection costs four datagrams. Any other costs five packets, and is reset
 after 1 s.
 """
 
@@ -27,6 +27,7 @@ GATEWAY_COUNT = 3
 BUCKET_SIZE = 70
 DATAGRAM_RESERVES = 60, 50, 25, 0, 0  # By RequestKind.
 CONNECTION_RESERVE, CONNECTION_COST, RESET_PACKET_COUNT = 25, 4, 5
+RETRY_PORT_RESERVE = 55
 CONNECTION_FRACTION = 0.1  # Of the sessions. Half of the scrolling ones keep their connection.
 MEAN_SESSION_COST = 1 + CONNECTION_FRACTION * (CONNECTION_COST - 1)
 OPENING_FRACTION = 0.21  # Of the normal syncs.
@@ -45,6 +46,7 @@ class Scenario:
     packet_cost: float = 0.065
     loss_fraction: float = 0  # Of the requests. A response has several datagrams, and some arrive.
     silent_gateway_count: int = 0
+    has_retry_port: bool = False
     refusal_seconds: float = 0  # For this long, the other gateways ask for a retry in 1 s.
 
 
@@ -52,6 +54,7 @@ SCENARIOS = {
     "3x": Scenario(surge_factor=3, recovery_seconds=300),
     "3x, dearer packets": Scenario(surge_factor=3, packet_cost=0.14, recovery_seconds=300),
     "10x": Scenario(surge_factor=10, recovery_seconds=200),
+    "10x, retry port": Scenario(surge_factor=10, recovery_seconds=200, has_retry_port=True),
     "2% loss": Scenario(capacity=1500, loss_fraction=0.02),
     "zone lost, 2% loss": Scenario(capacity=1500, silent_gateway_count=1, loss_fraction=0.02),
     "zone lost, refusals": Scenario(
@@ -107,7 +110,8 @@ class BudgetModel:
         networks = NetworkHistory(self.clock)
         networks.add_round_trip(0.06)
         networks.record_answer()
-        scheduler = self.scheduler_type(self.clock, self.random, networks)
+        networks.set_retry_url_verified(has_retry_port := self.scenario.has_retry_port)
+        scheduler = self.scheduler_type(self.clock, self.random, networks, has_retry_url=lambda _: has_retry_port)
         scheduler.start_session()
         scheduler._has_session_sync = is_scrolling
         has_udp = self.random.random() >= CONNECTION_FRACTION
@@ -146,6 +150,8 @@ class BudgetModel:
             if is_handshake
             else (1, DATAGRAM_RESERVES[attempt.kind])
         )
+        if attempt.uses_retry_url:
+            reserve = RETRY_PORT_RESERVE
         if self.is_faulty and now < FAULT_TIME + scenario.refusal_seconds:
             cost = 2 * packet_cost
             self.call_at(arrival_time, self.receive_failure, device, attempt, 1.0)
