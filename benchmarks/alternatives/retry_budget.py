@@ -111,7 +111,9 @@ class BudgetModel:
         networks.add_round_trip(0.06)
         networks.record_answer()
         networks.set_retry_url_verified(has_retry_port := self.scenario.has_retry_port)
-        scheduler = self.scheduler_type(self.clock, self.random, networks, has_retry_url=lambda _: has_retry_port)
+        scheduler = self.scheduler_type(
+            self.clock, self.random, networks, has_retry_url=lambda _: has_retry_port
+        )
         scheduler.start_session()
         scheduler._has_session_sync = is_scrolling
         has_udp = self.random.random() >= CONNECTION_FRACTION

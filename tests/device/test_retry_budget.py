@@ -77,22 +77,22 @@ def test_first_sync_retries_early_once_and_then_waits(seed, has_ticket):
     attempts = Session(seed, has_ticket=has_ticket).poll_attempts(5)
     early_gap, *gaps = list_gaps(attempts)
     assert early_gap < 0.25 and [each.gateway_index for each in attempts] == [0, 1, 2, 3, 4]
-    assert min(gaps) > 20 and gaps[0] < 66 and gaps[1] < 127 and gaps[2] < 250
+    assert min(gaps) > 30 and gaps[0] < 98 and gaps[1] < 191 and gaps[2] < 254
 
 
 @given(SEEDS)
-def test_first_sync_probes_only_after_each_fifth_wait(seed):
+def test_first_sync_probes_only_after_each_third_wait(seed):
     probes = [each for each in Session(seed).run_until(3000) if each.route is Route.PROBE]
-    assert probes and {each.failure_count for each in probes} <= {*range(5, 100, 5)}
+    assert probes and {each.failure_count for each in probes} <= {*range(3, 100, 3)}
 
 
 def test_session_that_ends_after_two_waits_makes_the_next_one_probe_at_once():
-    (session := Session()).run_until(70)
+    (session := Session()).run_until(101)
     session.scheduler.end_session()
     record = session.scheduler.networks.record
     session.scheduler = Scheduler(session.clock, Random(0), NetworkHistory(session.clock, record))
     session.scheduler.start_session()
-    assert session.run_until(71)[-1].route is Route.PROBE
+    assert session.run_until(102)[-1].route is Route.PROBE
 
 
 def test_unknown_network_gets_both_free_probes_before_the_first_wait():
@@ -100,9 +100,10 @@ def test_unknown_network_gets_both_free_probes_before_the_first_wait():
     assert [each.gateway_index for each in session.run_until(20) if each.route is Route.PROBE] == [1, 2]
 
 
-def test_answer_that_a_gateway_holds_for_5_s_is_accepted_and_delays_no_screen():
-    session = Session()
-    first, _ = session.run_until(1.5)
+@pytest.mark.parametrize(("has_ticket", "timeout_seconds"), [(True, 1.5), (False, 3.5)])
+def test_answer_that_a_gateway_holds_for_5_s_is_accepted_and_delays_no_screen(has_ticket, timeout_seconds):
+    session = Session(has_ticket=has_ticket)
+    first, _ = session.run_until(timeout_seconds)
     assert not session.scheduler.is_sync_pending()
     assert not session.run_until(5) and session.scheduler.is_open(first)
 
@@ -138,9 +139,17 @@ def test_refusals_of_1_s_beside_a_lost_gateway_cause_no_long_wait(seed, is_scrol
     assert session.clock.now < end_time + 2.7
 
 
+@given(SEEDS)
+def test_three_silent_rounds_after_a_brief_refusal_have_no_backoff(seed):
+    session = Session(seed)
+    session.poll_next()
+    session.refuse_attempt(session.poll_next(), 1)
+    assert max(list_gaps(session.poll_attempts(4))) < 1.2
+
+
 def test_endless_brief_refusals_end_in_the_longest_backoff():
     session, attempts = Session(), []
-    for _ in range(14):
+    for _ in range(16):
         attempts.append(session.poll_next())
         session.refuse_attempt(attempts[-1], 0.001)
     assert min(list_gaps(attempts)) >= 0.25 and list_gaps(attempts)[-1] >= 9
@@ -150,12 +159,12 @@ def test_long_refusal_allows_one_attempt_before_the_next_wait():
     session = Session()
     session.refuse_attempt(session.poll_next(), 5)
     attempts = session.poll_attempts(2)
-    assert 5 <= attempts[0].start_time <= 7.5 and list_gaps(attempts)[0] > 20
+    assert 5 <= attempts[0].start_time <= 7.5 and list_gaps(attempts)[0] > 30
 
 
 def test_shed_connections_spread_their_retries_over_240_s():
     times = [Session(seed, has_ticket=False).shed_connections(3)[2].start_time for seed in range(100)]
-    assert min(times) > 20 and 200 < max(times) < 242
+    assert min(times) > 30 and 200 < max(times) < 242
 
 
 def test_new_installation_backs_off_only_after_five_shed_rounds():
@@ -167,7 +176,7 @@ def test_new_installation_backs_off_only_after_five_shed_rounds():
 def test_rounds_after_a_wait_alternate_between_the_urls_and_close_their_connections():
     session = Session(has_ticket=False, has_retry_url=True)
     session.poll_attempts(2)
-    for expected in [(True, 1.72), (False, 9.22), (True, 1.72)]:
+    for expected in [(True, 1.72), (False, 13.22), (True, 1.72)]:
         attempt = session.poll_next()
         while session.scheduler.is_open(attempt):
             session.run_until(session.scheduler.get_due_time())
@@ -206,5 +215,5 @@ def test_delayed_sync_keeps_the_phase_of_a_scrolling_device(seed, outage_seconds
 @pytest.mark.slow
 def test_threefold_surge_with_a_cost_for_each_packet_ends_at_once():
     figures = BudgetModel(replace(SCENARIOS["3x"], recovery_seconds=80)).measure()
-    assert figures["attempts_per_sync"] <= 2 and figures["worst_goodput"] >= 0.45
+    assert figures["attempts_per_sync"] <= 2 and figures["worst_goodput"] >= 0.55
     assert figures["scrolling_p99_s"] <= 5 and figures["recovery_s"] <= 10

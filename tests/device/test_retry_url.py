@@ -120,7 +120,7 @@ def test_device_forgets_a_retry_url_that_has_become_blocked(retry_port, expected
 def test_session_that_ends_without_an_answer_leaves_the_retry_url_unverified():
     phone = create_verified_phone()
     phone.is_silent, phone.retry_port = True, "silent"
-    phone.run_session(30)
+    phone.run_session(100)
     assert phone.list_retry_url_requests()
     phone.restart()
     assert not phone.is_verified

@@ -52,11 +52,12 @@ const (
 	checkIntervalSeconds      = 86400
 	priorityRoundCount        = 3
 	maxRestartRoundCount      = 8
+	restartedRoundCount       = 3
 	initialBudgetCount        = 2
 	refilledBudgetCount       = 8
-	probeWaitInterval         = 5
-	minBudgetWaitSeconds      = 20
-	firstBudgetWaitSeconds    = 60
+	probeWaitInterval         = 3
+	minBudgetWaitSeconds      = 30
+	firstBudgetWaitSeconds    = 90
 	maxBudgetWaitSeconds      = 240
 	maxBriefRefusalSeconds    = 2
 	minShedSeconds            = 0.9
@@ -103,7 +104,7 @@ type schedule struct {
 	lastAttempt                       *attempt
 	budget                            retryBudget
 	firstRoundTime                    float64
-	isInGrace                         bool // The round has timed out, but still accepts a late datagram.
+	isInGrace                         bool // The round has timed out, but still accepts a late response.
 }
 
 // retryBudget is the evidence from a request's failures.
@@ -471,8 +472,8 @@ func (s *scheduler) recordEvidence(each *schedule, a *attempt, retryAfterSeconds
 	case retryAfterSeconds > maxBriefRefusalSeconds:
 		budget.attemptCount = 1
 	case retryAfterSeconds > 0 && a.requestType == syncRequest && s.isInSession &&
-		budget.backoffOffset <= each.failureCount && each.failureCount < maxRestartRoundCount:
-		budget.backoffOffset, each.dueTime = each.failureCount+1, min(each.dueTime, s.now+s.initialBackoff)
+		budget.backoffOffset < each.failureCount+restartedRoundCount && each.failureCount < maxRestartRoundCount:
+		budget.backoffOffset, each.dueTime = each.failureCount+restartedRoundCount, min(each.dueTime, s.now+s.initialBackoff)
 	}
 	if each.isInGrace {
 		each.deadline = s.now
@@ -497,8 +498,7 @@ func (s *scheduler) startBudgetWait(each *schedule) {
 
 func (s *scheduler) failRound(each *schedule) {
 	if each.requestType == syncRequest && s.isBudgetSpent() {
-		each.openAttempts = slices.DeleteFunc(each.openAttempts, func(a *attempt) bool { return a.route != datagramRoute })
-		if len(each.openAttempts) > 0 && !each.isInGrace {
+		if slices.ContainsFunc(each.openAttempts, func(a *attempt) bool { return !a.usesRetryURL }) && !each.isInGrace {
 			each.state, each.isInGrace, each.lateTime, each.deadline = sent, true, infinity, s.now+graceSeconds
 			return
 		}
@@ -598,7 +598,7 @@ func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {
 	} else if each.requestType == syncRequest && !hasSlate && !(each.budget.wasShed && each.failureCount >= overdueRoundCount) {
 		maxSeconds = 4
 	}
-	seconds := s.initialBackoff * math.Pow(factor, float64(each.failureCount-each.budget.backoffOffset))
+	seconds := s.initialBackoff * math.Pow(factor, float64(max(each.failureCount-each.budget.backoffOffset, 0)))
 	return s.now + min(seconds, maxSeconds)*s.drawUniform(1.0/3, 1)
 }
 

@@ -30,8 +30,8 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
   silence, or four times that at a session's start.
 
 An overloaded gateway is silent, so a session's first sync has a retry budget of two attempts, if the device
-has a slate. Once they are spent, it accepts a late datagram for 4 s more, and then waits 20 to 60 s before
-each round. The upper bound doubles up to 240 s. Such a sync probes only after each fifth wait, or in the
+has a slate. Once they are spent, it accepts a late response for 4 s more, and then waits 30 to 90 s before
+each round. The upper bound doubles up to 240 s. Such a sync probes only after each third wait, or in the
 next session if this one ends after two waits. Meanwhile an upload gets only one round.
 journal/retry-budget.md has the measurements. Evidence changes the budget:
 
@@ -40,9 +40,9 @@ journal/retry-budget.md has the measurements. Evidence changes the budget:
 - A connection that fails later was shed by a gateway. The upper bound is then 240 s at once, and a device
   without a slate loses its shorter backoff of at most 4 s after five rounds.
 
-A `retry_after_ms` of up to 2 s restarts the backoff of a session's sync, in its first eight rounds. A
-scrolling device keeps its `kind` for three rounds, and subtracts the delay of a sync from its next interval,
-so that an outage does not synchronize the devices.
+After a `retry_after_ms` of up to 2 s in its first eight rounds, a session's sync has the initial backoff for
+three more. A scrolling device keeps its `kind` for three rounds, and subtracts the delay of a sync from its
+next interval, so that an outage does not synchronize the devices.
 
 A sync that an isolated gateway refuses starts a failover. Its rounds follow without backoff and count as one
 failure. It is complete once each gateway has been tried, in at least three attempts. An isolated gateway then
@@ -82,9 +82,10 @@ _OVERDUE_ROUND_COUNT = 5  # A scrolling device then regains its priority, so tha
 _MAIN_URL_ROUND_INTERVAL = 16  # A sync's rounds that avoid the retry URL, in case that has become blocked.
 _PRIORITY_ROUND_COUNT = 3  # A scrolling device keeps its priority in these first rounds.
 _MAX_RESTART_ROUND_COUNT = 8  # In later rounds, no refusal restarts the backoff.
+_RESTARTED_ROUND_COUNT = 3  # That many rounds after a brief refusal have the initial backoff.
 _INITIAL_BUDGET_COUNT = 2  # The first attempt and its early retry.
 _REFILLED_BUDGET_COUNT = 8
-_PROBE_WAIT_INTERVAL = 5  # Waits of the retry budget between two probes. They outlast a surge's backlog.
+_PROBE_WAIT_INTERVAL = 3  # Waits of the retry budget between two probes. They outlast a surge's backlog.
 _FREE_PROBE_COUNT = 2
 _MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
 _EXTRA_FAILOVER_ATTEMPT_COUNT = 12
@@ -95,6 +96,9 @@ _OPENING_PROBE_FACTOR = 4
 # Device seconds.
 _MAX_SYNC_INTERVAL_SECONDS = 3600.0
 _TOKEN_RETRY_SECONDS = 60.0
+_MIN_BUDGET_WAIT_SECONDS = 30.0
+_FIRST_BUDGET_WAIT_SECONDS = 90.0
+_MAX_BUDGET_WAIT_SECONDS = 240.0
 _MIN_INTERVAL_FRACTION = 0.25  # Of the interval that follows a delayed sync.
 
 # Wall seconds.
@@ -107,9 +111,6 @@ _HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round, up to 10. Three o
 _RETRY_URL_TIMEOUT_SECONDS = 1.5  # After a wait of the retry budget. TCP repeats a dropped SYN until then.
 _STALL_TIMEOUT_SECONDS = 10.0
 _GRACE_SECONDS = 4.0  # A gateway holds a sync for up to 5 s while it renews its lease.
-_MIN_BUDGET_WAIT_SECONDS = 20.0
-_FIRST_BUDGET_WAIT_SECONDS = 60.0
-_MAX_BUDGET_WAIT_SECONDS = 240.0
 _MAX_BRIEF_REFUSAL_SECONDS = 2.0
 _MIN_SHED_SECONDS = 0.9  # A gateway holds a connection for 1 s before it sheds it.
 _ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batching and replication.
@@ -187,7 +188,7 @@ class _Schedule:
     last_attempt: Attempt | None = None
     budget: _RetryBudget = field(default_factory=_RetryBudget)
     first_round_time: float = 0.0
-    is_in_grace: bool = False  # The round has timed out, but still accepts a late datagram.
+    is_in_grace: bool = False  # The round has timed out, but still accepts a late response.
 
     @property
     def is_failing(self) -> bool:
@@ -581,7 +582,7 @@ class Scheduler:
         self, schedule: _Schedule, attempt: Attempt, retry_after_seconds: float | None
     ) -> None:
         """Tell an overload from an ordinary fault by the way in which `attempt` has failed."""
-        budget = schedule.budget
+        budget, backoff_offset = schedule.budget, schedule.failure_count + _RESTARTED_ROUND_COUNT
         if retry_after_seconds is None:
             is_slow = attempt.start_time <= self._get_time_after(-_MIN_SHED_SECONDS)
             if is_slow and not attempt.has_part and attempt.route is not Route.DATAGRAM:
@@ -594,9 +595,10 @@ class Scheduler:
             retry_after_seconds > 0
             and schedule is self._syncs
             and self.is_in_session
-            and budget.backoff_offset <= schedule.failure_count < _MAX_RESTART_ROUND_COUNT
+            and schedule.failure_count < _MAX_RESTART_ROUND_COUNT
+            and budget.backoff_offset < backoff_offset  # Only once in a round, whose other waits remain.
         ):
-            budget.backoff_offset = schedule.failure_count + 1
+            budget.backoff_offset = backoff_offset
             schedule.due_time = min(schedule.due_time, self._get_time_after(self._initial_backoff_seconds))
         if schedule.is_in_grace:
             schedule.deadline = self._clock.get_monotonic_time()
@@ -608,9 +610,9 @@ class Scheduler:
 
     def _fail_round(self, schedule: _Schedule) -> None:
         if schedule is self._syncs and self._is_budget_spent():
-            datagrams = [each for each in schedule.open_attempts if each.route is Route.DATAGRAM]
-            if datagrams and not schedule.is_in_grace:
-                schedule.state, schedule.open_attempts, schedule.is_in_grace = State.SENT, datagrams, True
+            has_attempt = any(not each.uses_retry_url for each in schedule.open_attempts)
+            if has_attempt and not schedule.is_in_grace:
+                schedule.state, schedule.is_in_grace = State.SENT, True
                 schedule.late_time, schedule.deadline = math.inf, self._get_time_after(_GRACE_SECONDS)
                 return
             self._start_budget_wait(schedule)
@@ -634,7 +636,7 @@ class Scheduler:
         if budget.was_shed:
             max_seconds = _MAX_BUDGET_WAIT_SECONDS
         seconds = self._random.uniform(_MIN_BUDGET_WAIT_SECONDS, max_seconds)
-        schedule.due_time = max(schedule.due_time, self._get_time_after(seconds))
+        schedule.due_time = max(schedule.due_time, self._clock.get_monotonic_time() + seconds)
         budget.wait_count += 1
         budget.attempt_count, budget.backoff_offset = 1, schedule.failure_count + 1
 
@@ -697,7 +699,7 @@ class Scheduler:
             factor, max_seconds = _UPLOAD_BACKOFF_FACTOR, max_seconds / _BACKOFF_FACTOR
         elif schedule is self._syncs and not (has_slate or is_shed):
             max_seconds = _MAX_FIRST_SLATE_BACKOFF_SECONDS
-        exponent = min(schedule.failure_count - schedule.budget.backoff_offset, 16)
+        exponent = min(max(schedule.failure_count - schedule.budget.backoff_offset, 0), 16)
         seconds = self._initial_backoff_seconds * factor**exponent
         return self._get_time_after(min(seconds, max_seconds) * self._random.uniform(1 / _BACKOFF_FACTOR, 1))
 

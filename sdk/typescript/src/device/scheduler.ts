@@ -16,9 +16,10 @@ const OVERDUE_ROUND_COUNT = 5; // A scrolling device then regains its priority, 
 const MAIN_URL_ROUND_INTERVAL = 16; // A sync's rounds that avoid the retry URL, in case that has become blocked.
 const PRIORITY_ROUND_COUNT = 3; // A scrolling device keeps its priority in these first rounds.
 const MAX_RESTART_ROUND_COUNT = 8; // In later rounds, no refusal restarts the backoff.
+const RESTARTED_ROUND_COUNT = 3; // That many rounds after a brief refusal have the initial backoff.
 const INITIAL_BUDGET_COUNT = 2; // The first attempt and its early retry.
 const REFILLED_BUDGET_COUNT = 8;
-const PROBE_WAIT_INTERVAL = 5; // Waits of the retry budget between two probes. They outlast a surge's backlog.
+const PROBE_WAIT_INTERVAL = 3; // Waits of the retry budget between two probes. They outlast a surge's backlog.
 const FREE_PROBE_COUNT = 2;
 const MIN_FAILOVER_ATTEMPT_COUNT = 3; // One URL may lead to several nodes.
 const EXTRA_FAILOVER_ATTEMPT_COUNT = 12;
@@ -39,8 +40,8 @@ const HTTPS_TIMEOUT_SECONDS = 3; // Times the number of the round, up to 10. Thr
 const RETRY_URL_TIMEOUT_SECONDS = 1.5; // After a wait of the retry budget. TCP repeats a dropped SYN until then.
 const STALL_TIMEOUT_SECONDS = 10;
 const GRACE_SECONDS = 4; // A gateway holds a sync for up to 5 s while it renews its lease.
-const MIN_BUDGET_WAIT_SECONDS = 20;
-const FIRST_BUDGET_WAIT_SECONDS = 60;
+const MIN_BUDGET_WAIT_SECONDS = 30;
+const FIRST_BUDGET_WAIT_SECONDS = 90;
 const MAX_BUDGET_WAIT_SECONDS = 240;
 const MAX_BRIEF_REFUSAL_SECONDS = 2;
 const MIN_SHED_SECONDS = 0.9; // A gateway holds a connection for 1 s before it sheds it.
@@ -100,7 +101,7 @@ class Schedule {
   openAttempts: Attempt[] = []; // The receiving one is last.
   lastAttempt?: Attempt;
   firstRoundTime = 0;
-  isInGrace = false; // The round has timed out, but still accepts a late datagram.
+  isInGrace = false; // The round has timed out, but still accepts a late response.
   budgetCount = INITIAL_BUDGET_COUNT; // The attempts that remain before a long wait.
   waitCount = 0; // Of long waits so far.
   backoffOffset = 0; // The `failureCount` from which the backoff grows.
@@ -530,10 +531,10 @@ export class Scheduler {
       retryAfterSeconds > 0 &&
       schedule === this.syncs &&
       this.isInSession &&
-      schedule.backoffOffset <= schedule.failureCount &&
+      schedule.backoffOffset < schedule.failureCount + RESTARTED_ROUND_COUNT &&
       schedule.failureCount < MAX_RESTART_ROUND_COUNT
     ) {
-      schedule.backoffOffset = schedule.failureCount + 1;
+      schedule.backoffOffset = schedule.failureCount + RESTARTED_ROUND_COUNT;
       schedule.dueTime = Math.min(schedule.dueTime, this.getTimeAfter(this.parameters.initialBackoffSeconds));
     }
     if (schedule.isInGrace) schedule.deadline = this.getTimeAfter(0);
@@ -546,9 +547,8 @@ export class Scheduler {
 
   private failRound(schedule: Schedule): void {
     if (schedule === this.syncs && this.isBudgetSpent()) {
-      const datagrams = schedule.openAttempts.filter((each) => each.route === "datagram");
-      if (datagrams.length > 0 && !schedule.isInGrace) {
-        [schedule.state, schedule.openAttempts, schedule.isInGrace] = ["sent", datagrams, true];
+      if (schedule.openAttempts.some((each) => !each.usesRetryUrl) && !schedule.isInGrace) {
+        [schedule.state, schedule.isInGrace] = ["sent", true];
         [schedule.lateTime, schedule.deadline] = [Infinity, this.getTimeAfter(GRACE_SECONDS)];
         return;
       }
@@ -628,7 +628,7 @@ export class Scheduler {
     if (schedule.requestType === "upload")
       [factor, maxSeconds] = [UPLOAD_BACKOFF_FACTOR, maxSeconds / BACKOFF_FACTOR];
     else if (schedule === this.syncs && !(hasSlate || isShed)) maxSeconds = MAX_FIRST_SLATE_BACKOFF_SECONDS;
-    const exponent = schedule.failureCount - schedule.backoffOffset;
+    const exponent = Math.max(schedule.failureCount - schedule.backoffOffset, 0);
     const seconds = Math.min(initialBackoffSeconds * factor ** exponent, maxSeconds);
     return this.getTimeAfter(seconds * this.drawBetween(1 / BACKOFF_FACTOR, 1));
   }
