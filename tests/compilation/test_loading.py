@@ -48,6 +48,19 @@ def add_value(state: Annotated[Fields, STATE], index: int) -> int:
     state.total += scale_value(int(values[index]) - int(values[0]))
     return state.total
 """
+CONVERSIONS = """
+@entry_point
+def halve_value(value: float, is_enabled: bool) -> float:
+    return value / 2 if is_enabled else value
+
+@entry_point
+def is_negative(value: int) -> bool:
+    return value < 0
+
+@entry_point
+def store_total(state: Annotated[Fields, STATE], total: int) -> None:
+    state.total = total
+"""
 PRINT_RESULT = "print(add_value(state, 1))"
 
 
@@ -163,3 +176,35 @@ def test_compiler_exits_with_its_parent(project):
         while compilers[0].status() != psutil.STATUS_ZOMBIE:
             time.sleep(0.02)
     assert not list(project.cache.glob("[0-9a-f]*"))
+
+
+def test_arguments_and_results_are_converted_without_a_leak(project):
+    (project.directory / "caller.py").write_text(CALLER + CONVERSIONS)
+    program = """
+assert halve_value(3, True) == 1.5 and halve_value(np.float32(3), []) == 3.0
+assert (is_negative(-(2**63)), is_negative(np.uint8(200)), is_negative(2**64 - 1)) == (True, False, True)
+assert store_total(state, 2**40) is None and state.fields.total == 2**40
+equal_state = Record(define_record("total", values=SPAN))
+store_total(equal_state, 5), store_total(state.fields, 6)
+assert (equal_state.fields.total, state.fields.total) == (5, 6)
+invalid_calls = [
+    (halve_value, "3", True), (halve_value, 3, np.zeros(2)), (is_negative, 1.5), (is_negative,),
+    (is_negative, 1, 2), (store_total, state.array, 1), (store_total, None, 1), (add_value, state, 3),
+]
+def call_functions():
+    store_total(state, 1), store_total(equal_state, 1), halve_value(3, True), is_negative(1)
+    for function, *arguments in invalid_calls:
+        try:
+            function(*arguments)
+        except (TypeError, ValueError, OddError) as error:
+            yield type(error).__name__
+print(*call_functions())
+objects = None, True, False, state, STATE, state.address, equal_state.address
+counts = [*map(sys.getrefcount, objects), sys.getallocatedblocks()]
+for _ in range(2000):
+    list(call_functions())
+new_counts = [*map(sys.getrefcount, objects), sys.getallocatedblocks()]
+print(max(abs(new - old) for new, old in zip(new_counts, counts)) < 1000)
+"""
+    expected = ["TypeError", "ValueError", *["TypeError"] * 5, "OddError", "True"]
+    assert project.run_program(program).split() == expected

@@ -26,6 +26,7 @@ from splitrank.compilation.lowering import KernelDispatcher
 from splitrank.compilation.machine_code import create_target_machine
 from splitrank.compilation.native import NATIVE_FUNCTIONS
 from splitrank.compilation.signatures import KERNELS, read_signature
+from splitrank.compilation.wrappers import PYTHON_FUNCTIONS, format_wrappers
 
 
 class _UnlinkedLibrary(JITCodeLibrary):
@@ -50,20 +51,22 @@ def _compile_entry_points(
     entry_points: Sequence[Callable[..., Any]], dispatchers: dict[Any, KernelDispatcher]
 ) -> bytes:
     """Return an object file that exports `entry_points`."""
-    symbols, libraries = {}, []
+    signatures, libraries = {}, []
     for function in entry_points:
         signature = read_signature(function)
         parameters = tuple(map(numba.from_dtype, signature.parameters))
         result = numba.none if signature.result is None else numba.from_dtype(signature.result)
         dispatchers[function].compile(result(*parameters))
         compiled: Any = dispatchers[function].overloads[parameters]
-        symbols[compiled.fndesc.llvm_func_name] = signature.symbol
+        signatures[compiled.fndesc.llvm_func_name] = signature
         libraries.append(compiled.library)
     module = _link_libraries(libraries)
+    wrappers = llvm.parse_assembly(format_wrappers(signatures))
+    wrappers.triple, wrappers.data_layout = module.triple, module.data_layout
+    module.link_in(wrappers)
+    symbols = {signature.symbol for signature in signatures.values()}
     for value in (*module.functions, *module.global_variables):
-        if value.name in symbols:
-            value.name = symbols[value.name]
-        elif not value.is_declaration:
+        if value.name not in symbols and not value.is_declaration:
             value.linkage = "internal"
     machine = create_target_machine()
     builder = llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(speed_level=3))
@@ -82,7 +85,7 @@ def _link_libraries(libraries: list[Any]) -> Any:
 
 def _check_references(module: Any) -> None:
     """A worker lacks Numba's runtime and this process's addresses, and LLVM aborts on a missing symbol."""
-    bound_symbols = {function.symbol for function in NATIVE_FUNCTIONS}
+    bound_symbols = {function.symbol for function in NATIVE_FUNCTIONS} | PYTHON_FUNCTIONS.keys()
     for value in (*module.functions, *module.global_variables):
         if value.name.startswith("numba.dynamic.globals"):
             sys.exit("a kernel uses a global array that is too large to be a constant")

@@ -21,7 +21,7 @@ from splitrank.compilation.native import NativeFunction
 from splitrank.compilation.signatures import KERNELS, read_signature
 
 # No worker imports the first two.
-_COMPILER_FILE_NAMES = "compiler.py", "lowering.py", "machine_code.py"
+_COMPILER_FILE_NAMES = "compiler.py", "lowering.py", "machine_code.py", "wrappers.py"
 
 
 class Fingerprinter:

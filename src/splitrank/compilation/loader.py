@@ -11,12 +11,14 @@ import msgspec
 from splitrank.compilation.cache import read_or_compile
 from splitrank.compilation.errors import CompilationError
 from splitrank.compilation.fingerprint import Fingerprinter
-from splitrank.compilation.machine_code import CompiledFunction, load_object_files
+from splitrank.compilation.machine_code import create_compiled_function, load_object_files
 from splitrank.compilation.memory_files import create_memory_file
 from splitrank.compilation.signatures import read_signature
 
 
-def load_modules(modules: dict[str, list[Callable[..., Any]]]) -> dict[Callable[..., Any], CompiledFunction]:
+def load_modules(
+    modules: dict[str, list[Callable[..., Any]]],
+) -> dict[Callable[..., Any], Callable[..., Any]]:
     """`modules` has the entry points of each module, by its name."""
     fingerprinter = Fingerprinter()
     names = {fingerprinter.compute_fingerprint(functions): name for name, functions in modules.items()}
@@ -24,7 +26,7 @@ def load_modules(modules: dict[str, list[Callable[..., Any]]]) -> dict[Callable[
         read_or_compile(list(names), lambda missing: _run_compiler({each: names[each] for each in missing}))
     )
     return {
-        function: CompiledFunction(engine, read_signature(function))
+        function: create_compiled_function(engine, read_signature(function))
         for functions in modules.values()
         for function in functions
     }

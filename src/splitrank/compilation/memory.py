@@ -12,6 +12,7 @@ import numpy as np
 
 from splitrank.compilation import kernel
 from splitrank.compilation.native import memmove
+from splitrank.compilation.signatures import RecordArgument
 
 Fields: TypeAlias = Any  # A record, as a kernel sees it.
 Span: TypeAlias = Any  # A record of SPAN.
@@ -38,15 +39,15 @@ def _create_dtype(fields: dict[str, Any], *, is_aligned: bool) -> np.dtype[Any]:
 SPAN = define_record("address", "length")
 
 
-class Record:
+class Record(RecordArgument):
     """One record of `dtype`, as the interpreter owns it. Kernels see its `fields`."""
 
-    __slots__ = ("_referents", "address", "array", "dtype", "fields")
+    __slots__ = ("_referents", "array", "fields")
 
     def __init__(self, dtype: np.dtype[Any], **values: Any) -> None:
         self.array, self.dtype = np.zeros(1, dtype), dtype
         self.fields: Fields = self.array[0]
-        self.address: int = self.array.ctypes.data
+        self.address = self.array.ctypes.data
         self._referents: dict[str, Any] = {}
         self.set_fields(**values)
 

@@ -10,6 +10,14 @@ import numpy as np
 KERNELS: set[Callable[..., Any]] = set()
 
 
+class RecordArgument:
+    """What an entry point reads of a `Record`."""
+
+    __slots__ = ("address", "dtype")
+    address: int
+    dtype: np.dtype[Any]
+
+
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Signature:
     symbol: str
