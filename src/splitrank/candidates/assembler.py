@@ -62,6 +62,7 @@ class SyncAssembler:
         self._inputs: tuple[object, ...] = ()
         self._policy: dict[str, int | bytes] = {}
         self._miss, self._output_writer = self.work.fields["miss"], self.work.fields["output"]
+        self._now_us = self.work.view_field("now_us")
         self._set_buffers(_BUFFER_BYTES, 0)
 
     def _set_buffers(self, size: int, kept_count: int) -> None:
@@ -92,7 +93,7 @@ class SyncAssembler:
             self._policy, self._policy_record = policy, Record(POLICY, **policy)
             self.work.fields["policy"] = self._policy_record.fields
         self.batch_fragments.clear_fragments()
-        self.work.fields["now_us"] = int(get_monotonic_time() * 1e6)
+        self._now_us[0] = int(get_monotonic_time() * 1e6)
 
     def run_kernel(self, entry_point: Callable[..., int], *arguments: Any) -> int:
         """Call it with `work` and `arguments` until nothing is missing, or raise EncodingPendingError."""

@@ -7,7 +7,7 @@ older part changes seldom, so they agree on a checkpoint although they are at di
 import asyncio
 import re
 from enum import IntEnum
-from functools import cached_property, partial
+from functools import cached_property, lru_cache, partial
 from typing import NamedTuple
 
 from splitrank.candidates.change_counts import round_start
@@ -88,6 +88,7 @@ class Pack(NamedTuple):
     block_count: int  # That of its key, but at most that of the checkpoint's library.
 
 
+@lru_cache(maxsize=128)  # A name has at most MAX_HEAD_BYTES.
 def parse_pack_name(name: str) -> PackKey | None:
     """Return None unless a gateway may have listed `name`, so that requests cause few encodings."""
     if not (match := _NAME_PATTERN.fullmatch(name)):

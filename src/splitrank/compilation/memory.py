@@ -6,6 +6,7 @@ length, so each index into it is checked. The `Record` that has a span keeps the
 """
 
 import ctypes
+import struct
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -37,6 +38,7 @@ def _create_dtype(fields: dict[str, Any], *, is_aligned: bool) -> np.dtype[Any]:
 
 
 SPAN = define_record("address", "length")
+_store_span: Any = struct.Struct("=qq").pack_into  # NumPy takes ten times as long to assign a tuple.
 
 
 class Record(RecordArgument):
@@ -53,12 +55,16 @@ class Record(RecordArgument):
 
     def set_fields(self, **values: Any) -> None:
         """The value of a span is bytes, a Record or a contiguous array."""
-        fields = self.fields
+        layouts: Any = self.dtype.fields
         for name, value in values.items():
-            if isinstance(value, Buffer):
-                self._referents[name], fields[name] = value, locate_buffer(value)
+            field_dtype, offset = layouts[name]
+            if field_dtype is SPAN and isinstance(value, Buffer):
+                _store_span(self.array, offset, *locate_buffer(value))
+                self._referents[name] = value
+            elif isinstance(value, Buffer):
+                raise TypeError(f"the field {name} must have the dtype SPAN to refer to a buffer")
             else:
-                fields[name] = value
+                self.fields[name] = value
 
     def view_field(self, name: str) -> "memoryview[Any]":
         """Return a number or an array as a memoryview, which reads one value several times as fast."""

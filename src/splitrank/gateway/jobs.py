@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from enum import IntEnum
-from itertools import accumulate
 from typing import Annotated, TypeAlias
 
 import numpy as np
@@ -41,7 +40,7 @@ class JobTable:
     def __init__(self) -> None:
         self.record = Record(JOB_TABLE)
         self._messages = memoryview(b"")
-        self._job_count = self.record.view_field("job_count")
+        self._job_count: memoryview[int] = self.record.view_field("job_count")
         self.kinds, self.byte_limits = self.record.view_field("kinds"), self.record.view_field("byte_limits")
         self.statuses = self.record.view_field("statuses")
         self.response_starts = self.record.view_field("response_starts")
@@ -50,17 +49,16 @@ class JobTable:
         self._message_ends = self.record.view_field("message_ends")
 
     def __len__(self) -> int:
-        return int(self._job_count[0])
+        return self._job_count[0]
 
     def load_jobs(self, kinds: Sequence[int], messages: Sequence[bytes], byte_limits: Sequence[int]) -> None:
         """Start a batch of at most MAX_JOB_COUNT jobs. Each of `kinds` is a JobKind."""
-        for index, end in enumerate(accumulate(map(len, messages))):
-            self._message_starts[index], self._message_ends[index] = end - len(messages[index]), end
-            self.kinds[index], self.byte_limits[index], self.statuses[index] = (
-                kinds[index],
-                byte_limits[index],
-                0,
-            )
+        end = 0
+        for index, message in enumerate(messages):
+            self._message_starts[index] = end
+            self._message_ends[index] = end = end + len(message)
+            self.kinds[index], self.byte_limits[index] = kinds[index], byte_limits[index]
+            self.statuses[index] = 0
         self._job_count[0] = len(messages)
         self.set_messages(b"".join(messages))
 

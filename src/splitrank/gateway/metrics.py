@@ -2,7 +2,7 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from prometheus_client import Counter, Gauge, Histogram
 
@@ -35,12 +35,26 @@ class BufferedCounter:
         self.counts.clear()
 
 
+class BufferedHistogram:
+    """`observe` only appends to a list. An export adds all values in one loop, with warm caches."""
+
+    def __init__(self, name: str, description: str, buckets: Sequence[float]) -> None:
+        self._histogram, self._values = Histogram(name, description, buckets=buckets), list[float]()
+        self.observe = self._values.append
+        _BUFFERED_COUNTERS.append(self)
+
+    def export_counts(self) -> None:
+        for value in self._values:
+            self._histogram.observe(value)
+        self._values.clear()
+
+
 def export_counters() -> None:
     for counter in _BUFFERED_COUNTERS:
         counter.export_counts()
 
 
-_BUFFERED_COUNTERS: list[BufferedCounter] = []
+_BUFFERED_COUNTERS: list[BufferedCounter | BufferedHistogram] = []
 
 SYNCS = BufferedCounter(
     "splitrank_gateway_syncs", "Sync responses, by content: personalized or generic.", "slate"
@@ -106,7 +120,7 @@ UTILIZATION = Gauge(
     "The share of the node's serving capacity that is in use, from 0 to 1.",
     multiprocess_mode="livesum",
 )
-REQUEST_SECONDS = Histogram(
+REQUEST_SECONDS = BufferedHistogram(
     "splitrank_gateway_request_seconds",
     "From arrival in the kernel to the end of processing, for a sample of reads. Excludes upload commits.",
     buckets=(0.0005, 0.001, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5),

@@ -3,8 +3,10 @@
 import asyncio
 import re
 from collections.abc import Callable, Sequence
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -25,7 +27,6 @@ from splitrank.gateway.https.messages import (
 from splitrank.gateway.service import (
     BatchHandler,
     DeviceRequest,
-    PendingReply,
     Reply,
     RequestBatch,
     convert_error,
@@ -113,20 +114,29 @@ class HttpRoutes:
         self, requests: Sequence[Request], queue_delay: float, *, is_retry_port: bool = False
     ) -> list[PendingResponse]:
         """Answer the requests of a round, those of WebSockets included. Syncs and uploads form one batch."""
-        responses = [self._answer_locally(request.head, is_retry_port) for request in requests]
-        device_requests = [each for each, response in zip(requests, responses, strict=True) if not response]
-        replies: list[PendingReply] = []
-        if device_requests:
-            batch = RequestBatch(
-                [_REQUEST_TYPES[request.head.path] for request in device_requests],
-                [request.body for request in device_requests],
-                [MAX_RESPONSE_BYTES] * len(device_requests),
-                [PROBE_QUERY in request.head.query for request in device_requests],
-            )
-            self._admission.record_requests(len(device_requests), queue_delay)
-            replies = self._answer_batch(batch, self._admission.budget)
-        device_responses = map(self._convert_reply, device_requests, replies)
-        return [response or next(device_responses) for response in responses]
+        responses: list[Any] = []  # None for each request of the batch, until it is answered.
+        indexes, request_types, bodies, are_probes = [], [], [], []
+        for request in requests:
+            head = request.head
+            if (response := self._answer_locally(head, is_retry_port)) is None:
+                indexes.append(len(responses))
+                request_types.append(_REQUEST_TYPES[head.path])
+                bodies.append(request.body)
+                are_probes.append(PROBE_QUERY in head.query)
+            responses.append(response)
+        if indexes:
+            self._admission.record_requests(len(indexes), queue_delay)
+            batch = RequestBatch(request_types, bodies, [MAX_RESPONSE_BYTES] * len(indexes), are_probes)
+            for index, reply in zip(indexes, self._answer_batch(batch, self._admission.budget), strict=True):
+                request = requests[index]
+                if isinstance(reply, Reply):
+                    responses[index] = self._format_reply(request.head, request.source_host, reply)
+                else:
+                    responses[index] = response = self._loop.create_future()
+                    reply.add_done_callback(
+                        partial(self._finish_reply, request.head, request.source_host, response)
+                    )
+        return responses
 
     def handle_request(self, head: RequestHead, body: bytes, source_host: str = "0.0.0.0") -> PendingResponse:
         """For a server without rounds."""
@@ -149,11 +159,6 @@ class HttpRoutes:
             return format_refusal(convert_error(error))
         return None
 
-    def _convert_reply(self, request: Request, reply: PendingReply) -> PendingResponse:
-        if isinstance(reply, Reply):
-            return self._format_reply(request.head, request.source_host, reply)
-        return self._loop.create_task(self._finish_reply(request.head, request.source_host, reply))
-
     def _answer_check(self, head: RequestHead) -> Response:
         """A failed check is no refused device, so no metric counts it."""
         if head.path not in _CHECK_PATHS:
@@ -166,10 +171,17 @@ class HttpRoutes:
             return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason))
         return _INTERPRETED if head.path == "/readyz" and is_interpreted() else _HEALTHY
 
-    async def _finish_reply(
-        self, head: RequestHead, source_host: str, reply: asyncio.Future[Reply]
-    ) -> Response:
-        return self._format_reply(head, source_host, await reply)
+    def _finish_reply(
+        self,
+        head: RequestHead,
+        source_host: str,
+        response: asyncio.Future[Response],
+        reply: asyncio.Future[Reply],
+    ) -> None:
+        if reply.cancelled():
+            response.cancel()
+        elif not response.cancelled():
+            response.set_result(self._format_reply(head, source_host, reply.result()))
 
     def _format_reply(self, head: RequestHead, source_host: str, reply: Reply) -> Response:
         if isinstance(reply.content, Refusal):
