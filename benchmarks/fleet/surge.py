@@ -20,6 +20,7 @@ def summarize_surge(
         "worst_window_goodput_ratio": round(worst_rate / saturation_rate, 2),
         "attempts_per_sync": round(attempt_rate * len(seconds) / (sync_count or math.nan), 2),
         "scrolling_p99_s": result.get_latency_ms("refresh_sync", seconds) / 1000,
+        "udp_scrolling_p99_s": result.get_latency_ms("udp_refresh_sync", seconds) / 1000,
         "first_slate_p50_p99_s": [
             result.get_latency_ms("first_slate", seconds, fraction) / 1000 for fraction in (0.5, 0.99)
         ],

@@ -204,3 +204,19 @@ def test_limits_hold_while_the_table_grows_and_shrinks(seed):
 
 def test_deferral_is_too_long_to_restart_the_backoff_of_a_device():
     assert AdmissionController().defer_syncs(1, 0.0).retry_after_ms > 2000
+
+
+def test_only_sustained_drops_of_new_syncs_select_the_rules_of_a_surge():
+    admission = AdmissionController()
+
+    def list_rules():
+        budget = admission.budget
+        return [budget.drops_new_addresses, budget.filters_delayed_syncs, budget.upload_retry_ms >= 20_000]
+
+    for are_urgent in [False] * 8 + [True] * 5 + [False] + [True] * 6:
+        assert not any(list_rules())
+        admission.record_dropped_syncs(are_urgent=are_urgent)
+        record_window(admission, [3.0] * 10)
+    assert all(list_rules())
+    record_window(admission, [3.0] * 10)
+    assert not any(list_rules())

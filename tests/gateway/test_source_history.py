@@ -15,7 +15,7 @@ def test_priority_follows_the_last_event_and_its_age(host, start_time):
     history = create_history()
 
     def list_priorities():
-        return [history.get_priority(host, start_time + age) for age in (0.1, 0.33, 9, 12, 149, 151)]
+        return [history.get_priority(host, start_time + age) for age in (0.1, 0.33, 29, 31, 149, 151)]
 
     assert set(list_priorities()) == {UNKNOWN}
     history.record_reset(host, start_time)

@@ -85,7 +85,7 @@ OUTCOMES = BufferedCounter("splitrank_gateway_outcomes", "Outcomes reported for 
 DATAGRAMS = BufferedCounter(
     "splitrank_gateway_datagrams",
     "Request datagrams: answered, repaired, too_large, new_address, wrong_age, unknown_ticket, replayed or "
-    "invalid. Also deferred and send_failed.",
+    "invalid. Also deferred, unvalidated (dropped in a surge) and send_failed.",
     "result",
     ("answered", "unknown_ticket"),
 )

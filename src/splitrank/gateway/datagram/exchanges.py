@@ -76,7 +76,9 @@ def _decrypt_request(endpoint: Endpoint, exchange: Fields, datagram: Span) -> in
 
 
 @kernel
-def _screen_request(endpoint: Endpoint, exchange: Fields, validates_first: bool) -> int:
+def _screen_request(
+    endpoint: Endpoint, exchange: Fields, validates_first: bool, drops_new_addresses: bool
+) -> int:
     """Answer an authentic request that the service need not see."""
     sealer, fields = view_array(endpoint.sealer, SEALER)[0], view_array(endpoint.plaintext, REQUEST_FIELDS)[0]
     ticket = view_array(sealer.content, TICKET_CONTENT)[0]
@@ -94,6 +96,8 @@ def _screen_request(endpoint: Endpoint, exchange: Fields, validates_first: bool)
     if received_mask and write_missing_parts(endpoint, exchange, int(fields.response_id), received_mask):
         return Result.REPAIRED.value
     if validates_first and not is_validated and expects_long_response(exchange):
+        if drops_new_addresses and not sealer.validates_port:  # Otherwise, nearly every address is new.
+            return Result.UNVALIDATED.value
         write_retry(endpoint, exchange)
         return Result.NEW_ADDRESS.value
     return _AUTHENTIC
@@ -112,7 +116,12 @@ def _add_job(table: Jobs, exchange: Fields, plaintext: Span) -> None:
 
 @entry_point
 def open_packets(
-    endpoint: Endpoint, queue: Queue, table: Jobs, has_backlog: bool, is_deferring: bool
+    endpoint: Endpoint,
+    queue: Queue,
+    table: Jobs,
+    has_backlog: bool,
+    drops_new_addresses: bool,
+    is_deferring: bool,
 ) -> None:
     """Turn the taken packets into jobs, or answer them. `table.messages` has a datagram's room for each."""
     validates_first = not is_deferring and (has_backlog or endpoint.long_fraction > _MIN_LONG_FRACTION)
@@ -126,7 +135,7 @@ def open_packets(
         set_span(endpoint.plaintext, table.messages, table.job_count * MAX_DATAGRAM_BYTES, plaintext_size)
         result = _decrypt_request(endpoint, exchange, queue.datagram)
         if result == _AUTHENTIC:
-            result = _screen_request(endpoint, exchange, validates_first)
+            result = _screen_request(endpoint, exchange, validates_first, drops_new_addresses)
         if result == _AUTHENTIC:
             _add_job(table, exchange, endpoint.plaintext)
         else:

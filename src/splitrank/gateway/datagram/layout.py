@@ -20,6 +20,7 @@ class Result(IntEnum):
     REPLAYED = auto()
     INVALID = auto()
     DEFERRED = auto()
+    UNVALIDATED = auto()
 
 
 # All that the response to an authentic request needs. It has no span, so a copy can await a later reply.

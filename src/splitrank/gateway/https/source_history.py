@@ -6,7 +6,7 @@ import os
 import zlib
 from pathlib import Path
 
-# After a reset, a session's first sync waits 20 s or more if the device has a library.
+# After a reset, a session's first sync waits 30 s or more if the device has a library.
 # So only a new installation, a scrolling device or an app up to 0.5.0 is RETRYING.
 UNKNOWN, RETRYING, SCROLLING = range(PRIORITY_COUNT := 3)
 
@@ -14,7 +14,7 @@ _SLOTS_PER_WORKER = 1 << 19
 _TICKS_PER_SECOND, _TICK_MASK = 16, (1 << 24) - 1
 _SYNC_FLAG, _CHECKSUM_SHIFT = 1 << 24, 25
 _MIN_AGE_TICKS = 4  # An address that many devices share always has a younger entry.
-_MAX_RESET_AGE_TICKS = 10 * _TICKS_PER_SECOND
+_MAX_RESET_AGE_TICKS = 30 * _TICKS_PER_SECOND
 _MAX_LEAD_TICKS = 60 * _TICKS_PER_SECOND
 
 
