@@ -99,3 +99,42 @@ def test_pack_download_lasts_as_long_as_bytes_arrive_and_delays_no_sync():
 def test_fleet_in_virtual_time_stays_within_its_limits(name, limits):
     figures = FleetModel(replace(SCENARIOS[name], fault_seconds=8)).measure()
     assert {key: figures[key] for key, limit in limits.items() if figures[key] > limit} == {}
+
+
+@given(st.none() | st.floats(0, 1e5), st.booleans(), st.booleans(), st.integers(0, 100))
+def test_only_an_upload_with_an_old_list_is_retried_early(age_seconds, is_suspended, has_ticket, seed):
+    """`age_seconds` is None if this run of the app has had no sync."""
+    clock = VirtualClock()
+    scheduler = Scheduler(clock, Random(seed), NetworkHistory(clock))
+    scheduler.networks.add_round_trip(0.06)
+    scheduler.networks.record_answer()
+    if age_seconds is not None:
+        scheduler.request(RequestType.SYNC)
+        sync = poll_next(scheduler, clock)
+        scheduler.record_sync_success(sync, arrival_time=0, interval_seconds=60, parameters=RetryParameters())
+        clock.now += 1 + age_seconds * (not is_suspended)
+        clock.unix_offset += age_seconds * is_suspended
+    scheduler.request(RequestType.UPLOAD)
+    attempts = []
+    while len(attempts) < 2:
+        if attempt := scheduler.poll(has_ticket=has_ticket, has_slate=True):
+            attempts.append(attempt)
+        else:
+            clock.now = scheduler.get_due_time()
+    first, retry = attempts
+    assert (first.gateway_index, retry.gateway_index) == (0, 1)
+    if age_seconds is None or age_seconds > 90:
+        assert retry.start_time - first.start_time == pytest.approx(0.33 if has_ticket else 0.42)
+        assert scheduler.is_open(first)
+    elif age_seconds < 88:
+        assert retry.start_time - first.start_time > 2
+
+
+def test_upload_has_no_early_retry_while_syncs_fail():
+    scheduler, clock = create_scheduler()
+    scheduler.networks.record_answer()
+    scheduler.start_session()
+    scheduler.record_failure(poll_next(scheduler, clock), 10)
+    scheduler.end_session()
+    scheduler.request(RequestType.UPLOAD)
+    assert [poll_next(scheduler, clock).index for _ in range(2)] == [0, 0]

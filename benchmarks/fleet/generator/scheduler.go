@@ -69,6 +69,8 @@ const (
 	extraFailoverAttemptCount = 12
 	failoverInProgress        = 0x100
 	failoverComplete          = 0x200
+	maxListAgeSeconds         = 90
+	fullBatchSeconds          = 0.2
 	udpWorkingSeconds         = 2 * 86400
 	retryAtOnce               = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
 )
@@ -88,6 +90,7 @@ type attempt struct {
 	failover                              uint64
 	dueTime, startTime                    float64
 	hasProgress, isTimely, mustRetransmit bool
+	hasOldList                            bool
 	usesRetryURL, isLate, hasPart         bool
 }
 
@@ -160,13 +163,13 @@ type scheduler struct {
 	hasRoundTrip                                              bool
 	udp                                                       udpObservation
 	hasRetryURL                                               func(gatewayIndex int) bool
-	retryCheckTime                                            float64
+	retryCheckTime, syncTime                                  float64
 	isRetryURLVerified, isRetryURLInDoubt, isRetryURLRejected bool
 }
 
 func newScheduler(drawFraction func() float64, quietSeconds float64) scheduler {
 	s := scheduler{
-		drawFraction: drawFraction, quietSeconds: quietSeconds, quietUntil: -infinity, probeTime: infinity,
+		drawFraction: drawFraction, quietSeconds: quietSeconds, quietUntil: -infinity, probeTime: infinity, syncTime: -infinity,
 		mayRetryEarly: true, freeProbeCount: freeProbeCount, roundTripSeconds: 0.25, retryCheckTime: firstCheckDelaySeconds,
 	}
 	for index := range s.schedules {
@@ -298,7 +301,7 @@ func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, param
 	}
 	s.mayRetryEarly, s.hasSessionSync = a == syncs.lastAttempt && a.isTimely, true
 	s.setParameters(parameters)
-	s.probeTime = infinity
+	s.probeTime, s.syncTime = infinity, s.now
 	if a.route == probeRoute {
 		seconds := min(max(8*s.udp.blockedSeconds, 300), 86400)
 		s.udp, s.freeProbeCount = udpObservation{s.now + seconds, seconds}, freeProbeCount
@@ -369,7 +372,11 @@ func (s *scheduler) startRound(each *schedule, dueTime float64, hasTicket, hasSl
 		a.usesRetryURL, s.retryCheckTime = true, s.now+checkIntervalSeconds
 		return a
 	}
-	return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
+	a := s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
+	if each.requestType == uploadRequest && each.failureCount+s.schedules[syncRequest].failureCount == 0 && math.Abs(s.now-s.syncTime) > maxListAgeSeconds {
+		a.hasOldList, each.lateTime = true, s.now+s.getLateSeconds(a.route)+fullBatchSeconds
+	}
+	return a
 }
 
 func (s *scheduler) selectRetryURL(gatewayIndex int) bool {
@@ -399,7 +406,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 	}
 	if s.isNeeded(each) {
 		wasLate := last.isLate
-		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
+		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || last.hasOldList || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
 			s.mayRetryEarly = s.mayRetryEarly && !isSync
 			each.gatewayIndex++
 			return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)

@@ -43,6 +43,7 @@ func (r *scheduleRun) makeCall(call string, arguments []any) {
 		r.suspendedSeconds += getNumber(0)
 		r.udp.expiryTime -= getNumber(0)
 		r.retryCheckTime -= getNumber(0)
+		r.syncTime -= getNumber(0)
 		for name, each := range r.observations {
 			r.observations[name] = udpObservation{each.expiryTime - getNumber(0), each.blockedSeconds}
 		}

@@ -25,7 +25,8 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
 
 - An early retry at the next gateway, if a request's first attempt fails or a sync's is late. Until a sync is
   then answered on time, a late datagram is not retried, and HTTPS a second later. A late sync's retry has
-  `kind` 1, unless the device has no slate.
+  `kind` 1, unless the device has no slate. An upload is retried 0.2 s after a sync would be late, if this run
+  of the app has had no sync in 90 s and none is failing, because its list may then name a lost gateway.
 - A probe over HTTPS at the same gateway, if a datagram is late. A sync probes after each 5 to 60 s of
   silence, or four times that at a session's start.
 
@@ -114,6 +115,8 @@ _GRACE_SECONDS = 4.0  # A gateway holds a sync for up to 5 s while it renews its
 _MAX_BRIEF_REFUSAL_SECONDS = 2.0
 _MIN_SHED_SECONDS = 0.9  # A gateway holds a connection for 1 s before it sheds it.
 _ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batching and replication.
+_MAX_LIST_AGE_SECONDS = 90.0  # Exceeds the default interval between two syncs.
+_FULL_BATCH_SECONDS = 0.2  # An acknowledgment's delay in a burst, whose uploads must not be sent twice.
 _PROBE_INTERVAL_SECONDS = 5.0, 60.0
 
 
@@ -148,6 +151,7 @@ class Attempt:
     start_time: float
     failover: Failover = Failover.NONE
     uses_retry_url: bool = False  # In a request's first attempt, it is a check of that URL.
+    has_old_list: bool = False  # Only in the first attempt of an upload.
     is_late: bool = False
     has_part: bool = False  # Of its response, as opposed to a request to validate the address.
     is_timely: bool | None = None  # None until its response starts.
@@ -244,7 +248,7 @@ class Scheduler:
         self._has_session_sync = self._has_slate = False
         self._may_retry_early = True
         self._free_probe_count = _FREE_PROBE_COUNT
-        self._probe_time = math.inf
+        self._probe_time = self._sync_unix_time = math.inf
         self._is_token_refused = self._is_token_replaced = False
         self._clock_offset = self._get_clock_offset()
         self._set_parameters(RetryParameters())
@@ -397,7 +401,7 @@ class Scheduler:
         self._may_retry_early = attempt is self._syncs.last_attempt and bool(attempt.is_timely)
         is_delayed = self._has_session_sync and self._syncs.failure_count > 0
         delay_seconds = attempt.start_time - self._syncs.first_round_time if is_delayed else 0.0
-        self._has_session_sync = True
+        self._has_session_sync, self._sync_unix_time = True, self._clock.get_unix_time()
         self._is_token_refused = self._is_token_replaced = False
         self._clock_offset = self._get_clock_offset()
         self._set_parameters(parameters)
@@ -484,7 +488,14 @@ class Scheduler:
         if is_check:
             attempt.uses_retry_url = True
             self.networks.postpone_retry_check()
+        elif is_upload and not (schedule.failure_count or self._syncs.failure_count) and self._is_list_old():
+            attempt.has_old_list = True
+            schedule.late_time = self._get_time_after(self._get_late_seconds(route) + _FULL_BATCH_SECONDS)
         return attempt
+
+    def _is_list_old(self) -> bool:
+        age_seconds = abs(self._clock.get_unix_time() - self._sync_unix_time) / self._clock.time_scale
+        return age_seconds > _MAX_LIST_AGE_SECONDS
 
     def _continue_round(
         self, schedule: _Schedule, due_time: float, has_ticket: bool, has_slate: bool
@@ -507,6 +518,7 @@ class Scheduler:
             if last.is_first and (
                 was_late
                 or last.uses_retry_url
+                or last.has_old_list
                 or not schedule.open_attempts
                 or (is_sync and self._may_retry_early)
             ):

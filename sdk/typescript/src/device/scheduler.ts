@@ -30,6 +30,7 @@ const UPLOAD_BACKOFF_FACTOR = 1.5; // With a third of the longest backoff, so an
 const OPENING_PROBE_FACTOR = 4;
 const MAX_SYNC_INTERVAL_SECONDS = 3600;
 const TOKEN_RETRY_SECONDS = 60;
+const MAX_LIST_AGE_SECONDS = 90; // Exceeds the default interval between two syncs.
 const MIN_INTERVAL_FRACTION = 0.25; // Of the interval that follows a delayed sync.
 const QUIET_PERIOD_SECONDS = 1; // Exceeds the duration of training or installing, so no send time reveals that.
 const MAX_FIRST_SLATE_BACKOFF_SECONDS = 4;
@@ -46,6 +47,7 @@ const MAX_BUDGET_WAIT_SECONDS = 240;
 const MAX_BRIEF_REFUSAL_SECONDS = 2;
 const MIN_SHED_SECONDS = 0.9; // A gateway holds a connection for 1 s before it sheds it.
 const ACKNOWLEDGMENT_SECONDS = 1; // How much longer an upload may take, for batching and replication.
+const FULL_BATCH_SECONDS = 0.2; // An acknowledgment's delay in a burst, whose uploads must not be sent twice.
 const PROBE_INTERVAL_SECONDS = [5, 60] as const;
 
 export const REQUEST_TYPES = ["sync", "upload", "pack"] as const;
@@ -64,6 +66,7 @@ export interface Attempt {
   startTime: number;
   failover: number; // A sync adds it to its `protocolLevel`.
   usesRetryUrl: boolean; // In a request's first attempt, it is a check of that URL.
+  hasOldList?: boolean; // Only in the first attempt of an upload.
   isLate?: boolean;
   hasPart?: boolean; // Of its response, as opposed to a request to validate the address.
   isTimely?: boolean; // Undefined until its response starts.
@@ -152,6 +155,7 @@ export class Scheduler {
   private mayRetryEarly = true;
   private freeProbeCount = FREE_PROBE_COUNT;
   private probeTime = Infinity;
+  private syncUnixTime = Infinity;
   private isTokenRefused = false;
   private isTokenReplaced = false;
   // The stored verification is withdrawn from the retry URL's first use until a request succeeds.
@@ -341,6 +345,7 @@ export class Scheduler {
     const isDelayed = attempt && this.hasSessionSync && this.syncs.failureCount > 0;
     const delaySeconds = isDelayed ? attempt.startTime - this.syncs.firstRoundTime : 0;
     this.hasSessionSync = true;
+    this.syncUnixTime = this.clock.getUnixTime();
     this.isTokenRefused = this.isTokenReplaced = false;
     this.clockOffset = this.getClockOffset();
     this.parameters = resolveParameters(parameters);
@@ -424,6 +429,13 @@ export class Scheduler {
     if (isCheck) {
       attempt.usesRetryUrl = true;
       this.networks.postponeRetryCheck();
+    } else if (
+      isUpload &&
+      !(schedule.failureCount || this.syncs.failureCount) &&
+      Math.abs(this.clock.getUnixTime() - this.syncUnixTime) > MAX_LIST_AGE_SECONDS
+    ) {
+      attempt.hasOldList = true;
+      schedule.lateTime = this.getTimeAfter(this.getLateSeconds(attempt.route) + FULL_BATCH_SECONDS);
     }
     return attempt;
   }
@@ -447,7 +459,11 @@ export class Scheduler {
       last.isLate = true;
       if (
         isFirst(last) &&
-        (wasLate || last.usesRetryUrl || openAttempts.length === 0 || (isSync && this.mayRetryEarly))
+        (wasLate ||
+          last.usesRetryUrl ||
+          last.hasOldList ||
+          openAttempts.length === 0 ||
+          (isSync && this.mayRetryEarly))
       ) {
         if (isSync) this.mayRetryEarly = false;
         schedule.gatewayIndex++;
