@@ -13,7 +13,7 @@
 | A gateway lists itself, and a device stays with the one that answered | A retry that reached a store node kept the device there for its session |
 
 - **Fix.** `membership/listing.py` decides what the lists name. A store node without a share is in none, and sets `is_draining`, so that released apps leave it too.
-  While under half of the gateway nodes' weight is ready, and until three quarters are, the lists name all that were ready in the last 60 polls, with their configured weights. Every node then sets `is_draining`, and no weight ramps.
+  While under half of the gateway nodes' weight is ready, and until 60% is, the lists name all that were ready in the last 60 polls, with their configured weights. Every node then sets `is_draining`, and no weight ramps.
   A node that has not even sent a heartbeat may be gone, so the answering node follows it as the second entry.
 - **Cost.** If most gateway nodes are gone for good, the syncs of the next two minutes need an early retry, and the store nodes take a share only after one. A device that was away then finds the store nodes only through the app's own URL.
   That was already so with four or more gateway nodes. A network that reaches only a store node's URL pays the failover at every sync. No format or message changed.
@@ -25,6 +25,8 @@
 | A response without a list, so that the device keeps its old one | It stays with the node that answered, and a new installation has no list |
 | One store node as every list's last entry | Released apps reach it after about half a minute, which is when a power loss's backlog peaks |
 | Listing every node that is starting | New nodes of an autoscaling group would get devices before they answer |
-| One threshold | At half, the first nodes get twice their share. At three quarters, the loss of a zone would keep its nodes listed |
+| One threshold, at half | The first nodes would get twice their share |
+
+**A wrong guess.** The outage first ended at three quarters. But the loss of a zone can delay the survivors' heartbeats, which starts an outage, and two zones would then not have ended it.
 
 Store nodes still take a share when few gateway nodes are overloaded ([node-weights.md](node-weights.md#store-nodes)). An app that names a store node still tries it third.

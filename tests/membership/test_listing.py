@@ -99,6 +99,7 @@ def record_poll(listing, store_nodes, states):
     ("polls", "expected_states"),
     [
         (["rrrrrr", "rrrrll"], "rrrr"),  # The loss of a zone.
+        (["rrrrrr", "rrllll", "rrrrll"], "rrrr"),  # Likewise, if it delays the others' heartbeats.
         (["rrrr", "rrll"], "rr"),
         (["rr", "rrsssss"], "rr"),  # New nodes.
         (["", "ss"], ""),

@@ -10,8 +10,9 @@ from splitrank.config.node import MIN_WEIGHT, NodeAddress, NodeConfig
 
 MIN_GATEWAY_NODE_COUNT = 2  # With fewer in their pool, store nodes keep their devices.
 _MAX_ABSENT_POLL_COUNT = 60  # As long as the registration of a silent node lasts.
-# An outage starts below the first fraction of the gateway nodes' weight being ready, and ends at the second.
-_OUTAGE_START_FRACTION, _OUTAGE_END_FRACTION = 0.5, 0.75
+# An outage starts below the first fraction of the gateway nodes' weight being ready, and ends at the second,
+# which two zones of three exceed.
+_OUTAGE_START_FRACTION, _OUTAGE_END_FRACTION = 0.5, 0.6
 
 
 class GatewayNodeStatus(NamedTuple):
