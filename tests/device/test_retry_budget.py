@@ -81,9 +81,9 @@ def test_first_sync_retries_early_once_and_then_waits(seed, has_ticket):
 
 
 @given(SEEDS)
-def test_first_sync_probes_only_after_each_third_wait(seed):
+def test_first_sync_probes_only_after_each_fifth_wait(seed):
     probes = [each for each in Session(seed).run_until(3000) if each.route is Route.PROBE]
-    assert probes and {each.failure_count for each in probes} <= {*range(3, 100, 3)}
+    assert probes and {each.failure_count for each in probes} <= {*range(5, 100, 5)}
 
 
 def test_session_that_ends_after_two_waits_makes_the_next_one_probe_at_once():

@@ -55,7 +55,7 @@ const (
 	restartedRoundCount       = 3
 	initialBudgetCount        = 2
 	refilledBudgetCount       = 8
-	probeWaitInterval         = 3
+	probeWaitInterval         = 5
 	minBudgetWaitSeconds      = 30
 	firstBudgetWaitSeconds    = 90
 	maxBudgetWaitSeconds      = 240

@@ -32,7 +32,7 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
 
 An overloaded gateway is silent, so a session's first sync has a retry budget of two attempts, if the device
 has a slate. Once they are spent, it accepts a late response for 4 s more, and then waits 30 to 90 s before
-each round. The upper bound doubles up to 240 s. Such a sync probes only after each third wait, or in the
+each round. The upper bound doubles up to 240 s. Such a sync probes only after each fifth wait, or in the
 next session if this one ends after two waits. Meanwhile an upload gets only one round.
 journal/retry-budget.md has the measurements. Evidence changes the budget:
 
@@ -86,7 +86,7 @@ _MAX_RESTART_ROUND_COUNT = 8  # In later rounds, no refusal restarts the backoff
 _RESTARTED_ROUND_COUNT = 3  # That many rounds after a brief refusal have the initial backoff.
 _INITIAL_BUDGET_COUNT = 2  # The first attempt and its early retry.
 _REFILLED_BUDGET_COUNT = 8
-_PROBE_WAIT_INTERVAL = 3  # Waits of the retry budget between two probes. They outlast a surge's backlog.
+_PROBE_WAIT_INTERVAL = 5  # Waits of the retry budget between two probes. They outlast a surge's backlog.
 _FREE_PROBE_COUNT = 2
 _MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
 _EXTRA_FAILOVER_ATTEMPT_COUNT = 12
