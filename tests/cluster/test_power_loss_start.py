@@ -11,6 +11,8 @@ from fixtures.waiting import wait_until
 from splitrank.catalog import revisions
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.head import read_head
+from splitrank.cluster.etcd.supervision import MemberSupervisor
+from splitrank.environment import get_monotonic_time
 
 pytestmark = pytest.mark.virtual_time
 
@@ -70,3 +72,21 @@ async def test_cached_blob_is_verified_before_the_store_answers(tmp_path, monkey
 
         assert await wait_until(get_served_revision) >= revision
         assert path.read_bytes() == content
+
+
+async def test_join_reads_no_heartbeats_while_the_store_is_starting(tmp_path, monkeypatch):
+    async def refuse_start(self):
+        await asyncio.sleep(1)
+        return False
+
+    async with open_shop(tmp_path) as shop:
+        monkeypatch.setattr(MemberSupervisor, "_start_if_safe", refuse_start)
+        for node in shop.nodes:
+            await node.kill()
+        for node in shop.nodes:
+            await node.start()
+        await asyncio.sleep(1)
+        start_time = get_monotonic_time()
+        await shop.faults.cluster.add_gateway_node()
+        # The read of the revocations times out after 1 s, and that of the heartbeats would after 0.5 s more.
+        assert get_monotonic_time() - start_time < 1.4

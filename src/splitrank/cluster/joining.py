@@ -220,7 +220,9 @@ def create_join_route(config: NodeConfig, store: Store, authenticator: GatewayAu
             raise web.HTTPForbidden(text=str(error), headers={KEY_SUMMARY_HEADER: summary}) from error
         except (SplitRankError, msgspec.DecodeError, ValueError, TypeError, UnsupportedAlgorithm) as error:
             raise web.HTTPForbidden(text=str(error)) from error
-        vote_count = await _count_receipt_key_votes(config, store, join_request.receipt_key_digest)
+        vote_count = 0
+        if authenticator.has_polled:  # Otherwise the store is still starting, and the read would time out.
+            vote_count = await _count_receipt_key_votes(config, store, join_request.receipt_key_digest)
         return web.Response(body=msgspec.json.encode(replace(response, receipt_key_votes=vote_count)))
 
     return web.post(JOIN_PATH, handle_request)
