@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 
 from fixtures.waiting import wait_until
 from splitrank.gateway.admission import AdmissionController
@@ -20,3 +21,27 @@ async def test_starting_worker_pauses_between_rounds_until_it_is_ready():
         admission.record_worker_state(is_starting=False, has_download_capacity=True)
         await wait_until(lambda: len(round_times) >= 10_000)
         rounds.close()
+
+
+async def test_tasks_take_several_steps_between_two_long_rounds():
+    round_count = 0
+
+    def serve_round():
+        nonlocal round_count
+        round_count += 1
+        time.sleep(0.006)
+        return round_count < 8
+
+    reader, writer = socket.socketpair()
+    with reader, writer:
+        scheduler = RoundScheduler(reader.fileno(), serve_round, AdmissionController(), 0.003)
+        try:
+            scheduler.request_round()
+            for _ in range(12):
+                await asyncio.sleep(0)
+            assert round_count == 3
+            for _ in range(50):
+                await asyncio.sleep(0)
+            assert round_count == 8
+        finally:
+            scheduler.close()

@@ -4,10 +4,15 @@ import asyncio
 from collections.abc import Callable
 
 from splitrank.compilation import kernel
+from splitrank.environment import get_monotonic_time
 from splitrank.gateway.admission import AdmissionController
 
 DRAIN_TIMEOUT_SECONDS = 5.0  # For the requests in progress when a worker stops.
 _LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
+# A task advances by one step in each iteration of the loop. If each had a long round, loading a withdrawal
+# would outlast the freshness lease. See journal/stalls.md.
+_LONG_ROUND_SECONDS = 0.005
+_FREE_ITERATION_COUNT = 4  # After a long round. Without a ready task, they take microseconds.
 
 
 @kernel
@@ -60,8 +65,15 @@ class RoundScheduler:
             self._next_round.cancel()
             self._next_round = None
 
+    def _defer_round(self, iteration_count: int) -> None:
+        if iteration_count:
+            self._next_round = self._loop.call_soon(self._defer_round, iteration_count - 1)
+        else:
+            self._next_round = self._loop.call_soon(self._run_round)
+
     def _run_round(self) -> None:
         self._cancel_round()
+        long_round_time = get_monotonic_time() + max(_LONG_ROUND_SECONDS, self.period_seconds)
         self.has_work, period = True, self.period_seconds
         # Periods start at multiples of their length, so that one wake-up serves both transports.
         next_time = (int(self._loop.time() / period + 0.2) + 1) * period  # Timers can fire early.
@@ -71,6 +83,9 @@ class RoundScheduler:
             if self.is_coalescing and (pause_seconds := self._admission.budget.pause_seconds):
                 self._cancel_round()
                 self._next_round = self._loop.call_later(pause_seconds, self._run_round)
+            elif (self.has_work or self.is_coalescing) and get_monotonic_time() > long_round_time:
+                self._cancel_round()
+                self._defer_round(_FREE_ITERATION_COUNT)
             elif self.has_work:
                 self.request_round()
             elif self.is_coalescing and not self._next_round:
