@@ -44,4 +44,9 @@ def read_category_indexes(view: CatalogView, item_numbers: ItemNumbers) -> NDArr
     buckets = view.get_chain(ITEMS).get_rows(item_numbers, _BUCKET_DTYPE)["category"]
     keys = buckets << 16 | view.get_chain(CATEGORY_CODES).get_rows(item_numbers, _CODE_DTYPE)["code"]
     unique_keys = np.unique_counts(keys).values
-    return np.asarray(unique_keys.searchsorted(keys), np.min_scalar_type(len(unique_keys)))
+    # Most buckets have one category, so a lookup by bucket replaces most searches.
+    first_keys = np.arange(int(buckets.max(initial=0)) + 1, dtype=keys.dtype) << 16
+    indexes = unique_keys.searchsorted(first_keys).astype(np.min_scalar_type(len(unique_keys))).take(buckets)
+    is_later = unique_keys.take(indexes) != keys
+    indexes[is_later] = unique_keys.searchsorted(keys[is_later])
+    return np.asarray(indexes)

@@ -27,7 +27,7 @@ from splitrank.catalog.view import (
     ItemNumbers,
 )
 from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
-from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 
 MAX_LIBRARY_BYTES = 2_710_000  # On the wire, over the life of an installation.
@@ -61,8 +61,16 @@ class CandidateSelector:
         """`slot_count` replaces the limit of MAX_LIBRARY_BYTES."""
         self._view, self._slot_count = view, slot_count
         self.item_numbers = view.list_item_numbers()
-        self._records = view.get_records(self.item_numbers)
         self._default_availabilities = view.get_availabilities(DEFAULT_REGION, self.item_numbers)
+
+    @cached_property
+    def _records(self) -> ItemArray:
+        """A repair that finds nothing to do reads only `_popularities`."""
+        return self._view.get_records(self.item_numbers)
+
+    @cached_property
+    def _popularities(self) -> NDArray[np.uint8]:
+        return self._view.get_priors(self.item_numbers)["popularity"].astype(np.uint8)
 
     @cached_property
     def related_items(self) -> NDArray[np.uint32]:
@@ -87,7 +95,7 @@ class CandidateSelector:
 
     @cached_property
     def _popularity_order(self) -> IndexArray:
-        return np.argsort(~self._records["popularity"], kind="stable")
+        return np.argsort(~self._popularities, kind="stable")
 
     def find_indexes(self, item_numbers: ItemNumbers) -> tuple[IndexArray, MaskArray]:
         """Return the indexes of those of `item_numbers` that the catalog has, and which those are."""
@@ -137,7 +145,7 @@ class CandidateSelector:
             numbers = self.item_numbers[is_retained]
             rows = self._view.get_regional_rows(AVAILABILITIES, region, numbers, _STOCK_DTYPE)
             is_lapsed[is_retained] = rows["revision"] <= stock_revision
-            penalties = np.minimum(self._records["popularity"], _OUT_OF_STOCK_PENALTY) * is_lapsed
+            penalties = np.minimum(self._popularities, _OUT_OF_STOCK_PENALTY) * is_lapsed
             mixed_order = self._order_items(np.flatnonzero(is_available | is_retained), penalties)
             capacity, ranks = self._count_slots(order), np.flatnonzero(is_retained[mixed_order])
             if len(order) <= capacity:  # Only the slots that no available item needs are retained.
@@ -188,7 +196,7 @@ class CandidateSelector:
 
         Unlike `select_candidates`, it sorts no other item of the catalog.
         """
-        availabilities, popularities = self._read_availabilities(region), self._records["popularity"]
+        availabilities, popularities = self._read_availabilities(region), self._popularities
         is_available = availabilities == Availability.AVAILABLE
         available = self._popularity_order[is_available[self._popularity_order]]
 

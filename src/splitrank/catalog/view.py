@@ -217,7 +217,8 @@ class CatalogView:
 
     def list_item_numbers(self) -> ItemNumbers:
         """Removed items are included until a compaction."""
-        return np.unique(self.get_chain(ITEMS).list_keys(), return_counts=True)[0]  # Sorting beats hashing.
+        keys = np.sort(self.get_chain(ITEMS).list_keys(), kind="stable")  # It only merges the tables' runs.
+        return np.delete(keys, np.flatnonzero(keys[1:] == keys[:-1]))
 
     def get_records(
         self, item_numbers: ItemNumbers, feature_space: bytes = b"", region: str = DEFAULT_REGION
