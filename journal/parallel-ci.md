@@ -77,4 +77,4 @@ A fourth, of 678 s on an idle machine, failed because a test killed a node befor
 ## On a machine with steal time
 
 A run of all stages at once had a load average of 230 while the host withheld 55% to 70% of the CPU time, and upgrade tests failed in its first seven minutes. Beside other work, they had failed by their 90 s timeouts too.
-The main suite and the upgrade tests now take turns, and so do the small stages. No test's limit has changed.
+The main suite and the upgrade tests now take turns, and so do the small stages. No test's limit has changed, but that is a lighter load: CI no longer tests those stages under each other's contention.
