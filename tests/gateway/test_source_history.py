@@ -52,3 +52,23 @@ def test_workers_share_the_file_and_work_without_it(tmp_path):
     assert create_history(tmp_path / "history").get_priority(HOST, 160) == SCROLLING
     (history := create_history(tmp_path / "missing" / "history")).record_sync(HOST, 100)
     assert history.get_priority(HOST, 160) == SCROLLING
+
+
+@pytest.mark.parametrize("record_event", [SourceHistory.record_sync, SourceHistory.record_reset])
+def test_flood_from_one_address_gets_four_priorities_a_second(record_event):
+    history, priority_count = create_history(), 0
+    record_event(history, HOST, 90)
+    for step in range(10_000):
+        history.record_reset(HOST, 99 + step / 1000)
+        priority_count += history.claim_priority(HOST, 100 + step / 1000) != UNKNOWN
+    assert priority_count == 40
+
+
+def test_scrolling_devices_keep_no_other_address_from_becoming_a_retrying_one():
+    history, priorities = create_history(), []
+    for index in range(50_000):
+        history.record_sync(f"2001:db8::{index:x}", 100)
+    for host in (f"10.0.{index >> 8}.{index & 255}" for index in range(1000)):
+        history.record_reset(host, 160)
+        priorities.append(history.get_priority(host, 161))
+    assert UNKNOWN not in priorities

@@ -51,7 +51,7 @@ class AdmissionQueue:
                 descriptor, address = listening._accept()  # type: ignore[attr-defined]
             except OSError:  # The kernel's queue is empty, or the peer has already reset the connection.
                 return
-            queue = self._queues[history.get_priority(address[0], now) if history else UNKNOWN]
+            queue = self._queues[history.claim_priority(address[0], now) if history else UNKNOWN]
             queue.append(QueuedSocket(socket.SocketType(family, _STREAM, 0, descriptor), address[0], now))
 
     def take_socket(self, now: float, *, is_in_order: bool = False) -> QueuedSocket:

@@ -1,6 +1,7 @@
 """The priority of a connection before its handshake, by its source address. See journal/surge-collapse.md."""
 
 import contextlib
+import math
 import mmap
 import os
 import zlib
@@ -10,12 +11,11 @@ from pathlib import Path
 # So only a new installation, a scrolling device or an app up to 0.5.0 is RETRYING.
 UNKNOWN, RETRYING, SCROLLING = range(PRIORITY_COUNT := 3)
 
-_SLOTS_PER_WORKER = 1 << 19
-_TICKS_PER_SECOND, _TICK_MASK = 16, (1 << 24) - 1
-_SYNC_FLAG, _CHECKSUM_SHIFT = 1 << 24, 25
-_MIN_AGE_TICKS = 4  # An address that many devices share always has a younger entry.
-_MAX_RESET_AGE_TICKS = 30 * _TICKS_PER_SECOND
+_SYNC_SLOTS_PER_WORKER, _RESET_SLOTS_PER_WORKER = 1 << 19, 1 << 18
+_TICKS_PER_SECOND, _TICK_MASK = 16, (1 << 24) - 1  # They wrap after 12 days.
 _MAX_LEAD_TICKS = 60 * _TICKS_PER_SECOND
+_MIN_AGE_SECONDS = 0.25  # An address that many devices share always has a younger entry.
+_MAX_RESET_AGE_SECONDS = 30
 
 
 def _map_file(path: Path | None, size: int) -> mmap.mmap:
@@ -27,44 +27,57 @@ def _map_file(path: Path | None, size: int) -> mmap.mmap:
     return mmap.mmap(-1, size)
 
 
-def _compute_age_ticks(entry: int, now: float) -> int:
-    """The result is negative if `entry` is later than `now`. Ticks wrap after 12 days."""
-    return (int(now * _TICKS_PER_SECOND) - entry + _MAX_LEAD_TICKS & _TICK_MASK) - _MAX_LEAD_TICKS
+class _TimeTable:
+    """Each slot has a time, and 8 bits of the checksum of the address that last used it."""
+
+    def __init__(self, entries: memoryview) -> None:
+        self._entries = entries
+
+    def get_age_seconds(self, checksum: int, now: float) -> float:
+        """The result is negative for an entry that is later than `now`, and infinite without an entry."""
+        entry = self._entries[checksum % len(self._entries)]
+        if not entry or entry ^ checksum > _TICK_MASK:
+            return math.inf
+        ticks = (int(now * _TICKS_PER_SECOND) - entry + _MAX_LEAD_TICKS & _TICK_MASK) - _MAX_LEAD_TICKS
+        return ticks / _TICKS_PER_SECOND
+
+    def set_time(self, checksum: int, now: float) -> None:
+        tick = int(now * _TICKS_PER_SECOND) & _TICK_MASK
+        self._entries[checksum % len(self._entries)] = checksum & ~_TICK_MASK | tick
 
 
 class SourceHistory:
-    """When each address last had a sync answered, or else a connection reset.
+    """When each address last had a sync answered, and a connection reset.
 
     A node's workers share the file at `path`, because a device's next connection may reach another one.
-    An entry has 7 bits of the address's checksum. A collision or a race only changes one priority.
+    Resets have their own table, so a flood displaces no sync. A collision or a race changes one priority.
     """
 
     def __init__(self, path: Path | None, *, worker_count: int, max_sync_age_seconds: float) -> None:
-        self._entries = memoryview(_map_file(path, 4 * _SLOTS_PER_WORKER * worker_count)).cast("I")
-        self._max_sync_age_ticks = int(max_sync_age_seconds * _TICKS_PER_SECOND)
+        sync_count, reset_count = (
+            _SYNC_SLOTS_PER_WORKER * worker_count,
+            _RESET_SLOTS_PER_WORKER * worker_count,
+        )
+        entries = memoryview(_map_file(path, 4 * (sync_count + reset_count))).cast("I")
+        self._syncs, self._resets = _TimeTable(entries[:sync_count]), _TimeTable(entries[sync_count:])
+        self._max_sync_age_seconds = max_sync_age_seconds
 
     def get_priority(self, host: str, now: float) -> int:
-        checksum = zlib.crc32(host.encode())
-        entry = self._entries[checksum % len(self._entries)]
-        age_ticks = _compute_age_ticks(entry, now)
-        if not entry or (entry ^ checksum) >> _CHECKSUM_SHIFT or age_ticks < _MIN_AGE_TICKS:
-            return UNKNOWN
-        if entry & _SYNC_FLAG:
-            return SCROLLING if age_ticks <= self._max_sync_age_ticks else UNKNOWN
-        return RETRYING if age_ticks <= _MAX_RESET_AGE_TICKS else UNKNOWN
+        checksum, priority = zlib.crc32(host.encode()), SCROLLING
+        if (age_seconds := self._syncs.get_age_seconds(checksum, now)) > self._max_sync_age_seconds:
+            age_seconds = self._resets.get_age_seconds(checksum, now)
+            priority = RETRYING if age_seconds <= _MAX_RESET_AGE_SECONDS else UNKNOWN
+        return priority if age_seconds >= _MIN_AGE_SECONDS else UNKNOWN
+
+    def claim_priority(self, host: str, now: float) -> int:
+        """Like `get_priority`, but only one connection of an address gets it in _MIN_AGE_SECONDS."""
+        if priority := self.get_priority(host, now):
+            (self._syncs if priority == SCROLLING else self._resets).set_time(zlib.crc32(host.encode()), now)
+        return priority
 
     def record_sync(self, host: str, now: float) -> None:
-        self._set_entry(zlib.crc32(host.encode()), _SYNC_FLAG, now)
+        self._syncs.set_time(zlib.crc32(host.encode()), now)
 
     def record_reset(self, host: str, accept_time: float) -> None:
-        """It replaces no recent sync, so a flood cannot take a scrolling device's priority."""
-        checksum = zlib.crc32(host.encode())
-        entry = self._entries[checksum % len(self._entries)]
-        if not entry & _SYNC_FLAG or _compute_age_ticks(entry, accept_time) > self._max_sync_age_ticks:
-            self._set_entry(checksum, 0, accept_time)
-
-    def _set_entry(self, checksum: int, flag: int, now: float) -> None:
-        tick = int(now * _TICKS_PER_SECOND) & _TICK_MASK
-        self._entries[checksum % len(self._entries)] = (
-            checksum >> _CHECKSUM_SHIFT << _CHECKSUM_SHIFT | flag | tick
-        )
+        if self._resets.get_age_seconds(checksum := zlib.crc32(host.encode()), accept_time) > 0:
+            self._resets.set_time(checksum, accept_time)
