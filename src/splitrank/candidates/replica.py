@@ -21,7 +21,7 @@ from splitrank.catalog.expired_offers import create_provisional_view
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import SMALL_DELTA_BYTES, RevisionBuilder
 from splitrank.catalog.small_blobs import SmallBlobCache
-from splitrank.catalog.view import EXPIRATIONS, CatalogView
+from splitrank.catalog.view import EXPIRATIONS, PLANS, RETIREMENTS, CatalogView
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.events import discard_future, wait_for_event
@@ -283,14 +283,16 @@ class CatalogReplica(KeyFollower):
         for feature_space, index in self._indexes.items():
             index.adopt_state(state, [revision for tag, revision in revisions if tag == feature_space])
 
-    def _is_small_change(self, head: CatalogHead) -> bool:
-        """Return whether `head` only adds or merges small deltas."""
+    def _is_small_change(self, head: CatalogHead, view: CatalogView) -> bool:
+        """Return whether `head` only adds or merges small deltas, and changes no plan."""
         if self.head is None or self.head.index[0] != head.index[0]:
+            return False
+        if view.get_max_revision(PLANS, RETIREMENTS) > self.revision:
             return False
         return sum(blob.size for blob in {*head.index} - {*self.head.index}) <= _MAX_SMALL_CHANGE_BYTES
 
     async def _adopt_head(self, head: CatalogHead) -> None:
-        view, is_small = await self._builder.load_view(head), self._is_small_change(head)
+        is_small = self._is_small_change(head, view := await self._builder.load_view(head))
         if self._orders is None or self._orders.sources != OrderIndex.list_sources(view):
             [self._orders] = await self._compute_results(lambda: map(OrderIndex, [view]), is_small=is_small)
         [checkpoints] = await self._compute_results(lambda: map(list_checkpoints, [view]), is_small=is_small)
@@ -311,7 +313,7 @@ class CatalogReplica(KeyFollower):
             head.catalog_id,
             head.lost_revisions,
         )
-        revisions = await self._prepare_indexes(state, is_small=self._is_small_change(head))
+        revisions = await self._prepare_indexes(state, is_small=self._is_small_change(head, view))
         new_indexes = {
             tag: CandidateIndex(tag, state, self._budget, self._indexes.values())
             for tag in head.feature_spaces

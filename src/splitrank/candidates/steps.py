@@ -78,10 +78,41 @@ def _create_step(
     )
 
 
+def _list_changed_slots(
+    previous: FrameEncoder, encoder: FrameEncoder, changed_items: ItemNumbers
+) -> NDArray[np.uint16]:
+    """A plan rewrites the rows of the items whose relatives it moves, so `changed_items` has those."""
+    plan, views, region = encoder.plan, (previous.view, encoder.view), encoder.region
+    if (
+        len(
+            {
+                (view.get_plan_region(region), view.get_chain(RETIREMENTS + region).max_revision)
+                for view in views
+            }
+        )
+        > 1
+        or previous.first_revision != encoder.first_revision
+        or len(changed_items) > len(plan.item_numbers)
+    ):
+        return plan.sorted_slots
+    is_changed, slots = plan.revisions > previous.revision, plan.find_slots(changed_items)
+    is_changed[slots[slots != NO_SLOT]] = True
+    is_changed[len(previous.plan.item_numbers) :] = True
+    return plan.sorted_slots[is_changed[plan.sorted_slots]]
+
+
 def read_library(
-    view: CatalogView, revision: int, region: str, feature_space: bytes, default: LibraryStep | None = None
+    view: CatalogView,
+    revision: int,
+    region: str,
+    feature_space: bytes,
+    default: LibraryStep | None = None,
+    previous: FrameEncoder | None = None,
 ) -> LibraryStep:
-    """`default` is the default region's step at `view`. A region with its plan shares its memory."""
+    """`default` is the default region's step at `view`. A region with its plan shares its memory.
+
+    With `previous`, the step names only the slots that have changed since then.
+    """
     default = default if has_default_plan(view, region) else None
     plan = default.encoder.plan if default else Plan(*view.get_plan(region))
     encoder, slots = FrameEncoder(view, revision, region, feature_space, plan), plan.sorted_slots
@@ -92,7 +123,11 @@ def read_library(
     else:
         revisions = encoder.read_slot_revisions(slots)
     categories = default.categories if default else index_categories(encoder)
-    return _create_step(None, encoder, categories, revisions, np.zeros(0, np.uint32), slots)
+    changed_items: ItemNumbers = np.zeros(0, np.uint32)
+    if previous:
+        changed_items = encoder.list_changed_items(previous.revision)
+        slots = _list_changed_slots(previous, encoder, changed_items)
+    return _create_step(previous, encoder, categories, revisions, changed_items, slots)
 
 
 def _share_default_step(
@@ -134,8 +169,7 @@ def compute_step(
         return step
     changed_items = encoder.list_changed_items(previous.revision)
     if has_new_plan or len(changed_items) > len(plan.item_numbers):
-        step = read_library(view, revision, region, previous.feature_space, default)
-        return step._replace(previous=previous, changed_items=changed_items)
+        return read_library(view, revision, region, previous.feature_space, default, previous)
     slots, changes = plan.find_slots(changed_items), list(Change)
     slots = slots[slots != NO_SLOT]
     if default:
