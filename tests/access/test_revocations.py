@@ -25,6 +25,7 @@ from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
+from splitrank.store.views import StoreView
 from splitrank.versions.audit import audit_version
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime, read_cluster_time
 
@@ -183,3 +184,28 @@ async def test_erased_device_syncs_and_gets_its_receipt_but_cannot_upload(tmp_pa
         await operator.reinstate_devices(["erased"])
         await wait_for_upload(erased, 2, 200)
         assert (await audit_version(operator.stores, (await operator.publish()).model.version)).is_match
+
+
+async def test_first_read_of_all_buckets_takes_few_calls(tmp_path):
+    class CountingStore(StoreView):
+        call_count = 0
+
+        async def get_value(self, key):
+            self.call_count += 1
+            return await super().get_value(key)
+
+        async def get_range(self, start_key, end_key, limit):
+            self.call_count += 1
+            return await super().get_range(start_key, end_key, limit)
+
+    device_ids, later_id = {bytes([index] * 16) for index in range(128)}, bytes(15) + b"\x07"
+    async with SqliteStore(tmp_path / "store") as store:
+        records = AccessRecords(store, SecretFiles(tmp_path))
+        await revoke_devices(records, device_ids, None)
+        await record_erasures(records, [bytes(range(16))], 1)
+        follower = RevocationFollower(counting_store := CountingStore(store))
+        await follower.refresh()
+        assert follower.device_ids == device_ids and counting_store.call_count == 5
+        await revoke_devices(records, [later_id], None)
+        await follower.refresh()
+        assert follower.device_ids == device_ids | {later_id} and counting_store.call_count == 7

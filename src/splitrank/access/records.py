@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitrank.access.authorization import confirm_authorization
-from splitrank.access.formats import get_content_format
+from splitrank.access.formats import REVOKED_PREFIX, get_content_format
 from splitrank.environment import get_unix_time
 from splitrank.runtime.files import get_file_stamp, write_atomically
 from splitrank.runtime.secrets import SecretFiles, compute_receipt_key_digest
@@ -28,6 +28,7 @@ ACCESS_FORMAT = 2
 ACCESS_PREFIX = "access/"
 REVISIONS_KEY = ACCESS_PREFIX + "revisions"  # Each record's revision by name.
 _POLL_INTERVAL_SECONDS = 0.5
+_BUCKETS_PER_READ = 16  # Of revoked devices. Full ones then have over a megabyte.
 _RECONCILIATION_INTERVAL_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
@@ -229,11 +230,25 @@ class AccessFollower(KeyFollower):
         self._revisions: dict[str, int] = {}
 
     async def _adopt_value(self, value: bytes | None) -> None:
-        for name, revision in decode_revisions(value).items():
+        revisions = decode_revisions(value)
+        if REVOKED_PREFIX in self._name_prefixes and not self._revisions:
+            await self._read_buckets(sorted(name for name in revisions if name.startswith(REVOKED_PREFIX)))
+        for name, revision in revisions.items():
             if name.startswith(self._name_prefixes) and revision != self._revisions.get(name):
-                record = await read_stored_record(self._store, name)
-                self._apply_record(name, record)
-                self._revisions[name] = record.revision
+                self._adopt_record(name, await read_stored_record(self._store, name))
+
+    def _adopt_record(self, name: str, record: AccessRecord) -> None:
+        self._apply_record(name, record)
+        self._revisions[name] = record.revision
+
+    async def _read_buckets(self, sorted_names: Sequence[str]) -> None:
+        """A starting worker serves nothing before it has all, and a call for each takes a busy store 9 s."""
+        for start in range(0, len(sorted_names), _BUCKETS_PER_READ):
+            names = sorted_names[start : start + _BUCKETS_PER_READ]
+            start_key, end_key = ACCESS_PREFIX + names[0], f"{ACCESS_PREFIX}{names[-1]}\0"
+            for key, value in await self._store.get_range(start_key, end_key, len(names)):
+                if (name := key.removeprefix(ACCESS_PREFIX)) in names:
+                    self._adopt_record(name, _decode_access_record(name, value))
 
     async def _wait_until_read_due(self) -> None:
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
