@@ -17,6 +17,7 @@
   A node that has not even sent a heartbeat may be gone, so the answering node follows it as the second entry.
 - **Cost.** If most gateway nodes are gone for good, the syncs of the next two minutes need an early retry, and the store nodes take a share only after one. A device that was away then finds the store nodes only through the app's own URL.
   That was already so with four or more gateway nodes. A network that reaches only a store node's URL pays the failover at every sync. No format or message changed.
+- **Result.** In one more run on separate machines, which also had the retry budget and a faster start, the store nodes answered at most 2 syncs a second after the power loss. Syncs were normal for good after 47 s.
 - **Tests.** `tests/membership/test_listing.py`, with whole nodes in virtual time, and `test_nodes_that_return_together_have_their_final_weights_at_once`.
 
 | Option that was not built | Why not |
