@@ -165,6 +165,8 @@ class RegionLibrary:
 
     def _find_slate_revision(self, block_count: int) -> int:
         """Return the revision by which these blocks had a slate's number of available items, or MAX_INT64."""
+        if block_count >= self.current.first_slate_block_count:
+            return self.encoder.plan.first_revision
         revisions = self.encoder.plan.revisions[: block_count * BLOCK_SIZE]
         revisions = revisions[self.is_available[: len(revisions)]]
         if len(revisions) < SLATE_SIZE:
