@@ -5,8 +5,9 @@ from enum import IntEnum
 from typing import Annotated, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
-from splitrank.compilation.memory import INT64, SPAN, Fields, Record, define_record
+from splitrank.compilation.memory import INT64, SPAN, UINT8, Fields, Record, define_record
 
 MAX_JOB_COUNT = 128
 
@@ -39,7 +40,7 @@ class JobTable:
 
     def __init__(self) -> None:
         self.record = Record(JOB_TABLE)
-        self._messages = memoryview(b"")
+        self.set_messages(np.empty(0, UINT8))
         self._job_count: memoryview[int] = self.record.view_field("job_count")
         self.kinds, self.byte_limits = self.record.view_field("kinds"), self.record.view_field("byte_limits")
         self.statuses = self.record.view_field("statuses")
@@ -53,17 +54,19 @@ class JobTable:
 
     def load_jobs(self, kinds: Sequence[int], messages: Sequence[bytes], byte_limits: Sequence[int]) -> None:
         """Start a batch of at most MAX_JOB_COUNT jobs. Each of `kinds` is a JobKind."""
+        if (byte_count := sum(map(len, messages))) > len(self._messages):
+            self.set_messages(np.empty(2 * byte_count, UINT8))
         end = 0
         for index, message in enumerate(messages):
-            self._message_starts[index] = end
-            self._message_ends[index] = end = end + len(message)
+            start, end = end, end + len(message)
+            self._messages[start:end] = message
+            self._message_starts[index], self._message_ends[index] = start, end
             self.kinds[index], self.byte_limits[index] = kinds[index], byte_limits[index]
             self.statuses[index] = 0
         self._job_count[0] = len(messages)
-        self.set_messages(b"".join(messages))
 
-    def set_messages(self, messages: bytes | np.ndarray) -> None:
-        self._messages = memoryview(messages)  # type: ignore[arg-type]
+    def set_messages(self, messages: NDArray[np.uint8]) -> None:
+        self._messages = messages.data
         self.record.set_fields(messages=messages)
 
     def read_message(self, index: int) -> bytes:

@@ -37,6 +37,7 @@ _RECEIVE_BYTES = 4096
 _SLICE_BYTES = 1 << 16
 _SLICES_PER_TURN = 4
 _NON_BLOCKING = int(socket.MSG_DONTWAIT)  # As a flag, it saves a system call for each connection.
+_PEEKING = int(socket.MSG_PEEK) | _NON_BLOCKING
 READABLE, WRITABLE = select.EPOLLIN, select.EPOLLOUT
 _UNREADABLE_HEAD = RequestHead("", "", 0, is_persistent=False)
 
@@ -166,7 +167,7 @@ class Connection:
 
     def has_unread_bytes(self) -> bool:
         try:
-            return bool(self._socket.recv(1, socket.MSG_PEEK | _NON_BLOCKING))
+            return bool(self._socket.recv(1, _PEEKING))
         except OSError:
             return False
 

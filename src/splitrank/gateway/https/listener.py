@@ -40,6 +40,9 @@ class AdmissionQueue:
     def __len__(self) -> int:
         return sum(map(len, self._queues))
 
+    def __bool__(self) -> bool:
+        return any(self._queues)
+
     def has_known_sources(self) -> bool:
         return any(self._queues[UNKNOWN + 1 :])
 
