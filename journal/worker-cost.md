@@ -84,3 +84,68 @@ A saturated worker also lengthens its rounds by itself, so the saving is idle ti
 - **Loopback** charges the generator's side of each packet to the worker. A NIC has other costs.
 
 The download was not changed: `benchmarks.download_bytes` gives 7.51 KiB a minute, and **18.85** for a daily visitor, whose target is 18. Packs of details are 3.98 of that, offers 3.44 and fills 3.34.
+
+## 0.5.1: toward 300,000 devices a core
+
+**Problem.** A worker took about 110 µs a sync, and the aim was 70. **Result: it takes about 5% less than that of 0.5.0, so the aim is missed again.**
+
+### Method
+
+The host's load average was 50 to 110, with up to 34% steal, and a sync took 160 to 235 µs from one minute to the next. Workers that got all traffic in turns of 2 s differed by a quarter with equal code.
+
+So two workers of one node ran different sources **at once, on one core**. A `SO_ATTACH_REUSEPORT_CBPF` program gave each packet and connection to one at random.
+The load was `steady --devices 200000`, and periods were three times as long, so a round had the content of one at 300,000 devices. Without UDP it was 44,000 devices, like 66,000.
+Equal code then differed by up to 2% in 10 s. `perf` compared the libraries' samples for 20 to 30 s, usually once for each change. This method triples the weight of following the catalog, and has no refill.
+
+| Share of the samples before the changes, in % | Reference fleet | Without UDP |
+|---|--:|--:|
+| The interpreter, with uvloop, NumPy and ctypes | 34 | 40 |
+| Linux | 22 | 20 |
+| Kernels | 16 | 6 |
+| BoringSSL | 13 | 24 |
+| The C library, mostly `memmove` and `malloc` | 7 | 7 |
+| OpenSSL and zlib | 7 | 1 |
+
+By a sampling timer, rounds of connections take 42 to 53% of the main thread in the reference fleet, uploads about 5%, and missing fragments 2 to 4%.
+
+### Each change alone
+
+| Change | Gain |
+|---|--:|
+| Entry points are [built-in functions](../src/splitrank/compilation/wrappers.py), instead of calls through ctypes | 3.7% of the worker. Windows of 15 s gave 0.3, 2.3 and 6.3% |
+| Spans are stored without NumPy, the latency histogram is buffered, an upload over HTTPS needs no task, and a pack's name is parsed once | About 1%, within the noise |
+| A fill's revision is found without reading the plan | From 320 to 160 µs for each batch with a new installation: 0.2% |
+| One buffer holds the requests of connections, with three smaller savings in their rounds | 1 to 2% without UDP. Not measured with it |
+
+With the first two, main took 4.1 and 4.5% less than 0.5.0's worker beside it, by its clock and by samples. Without UDP, the first three saved 2.5 to 4.5%.
+
+**The bug fixes since 0.5.0 cost nothing measurable.** That difference equals the two changes' own gain. Both calls of `decode_continuation` together have 0.1% of the samples, so the second stays.
+
+### Tried and not kept
+
+| Option | Result |
+|---|---|
+| Kernels without vectorization and unrolling | 14% less code, and 6% more samples in it |
+| Huge pages for the blobs. `MADV_COLLAPSE` works on an aligned mapping, although `shmem_enabled` is `never` | 5% of the kernels, so 0.8% of the worker, for 0.9 s more at a start |
+| Also collapsing the heap and all anonymous memory | 0 to 2% of the worker in all |
+| glibc's `tcache_count=512`, and no trimming | 0.8% in `malloc`, and nothing in all |
+| Keeping the doubled period of connections at high rates | The short period cost only 0 to 2% |
+| Encoding the earlier withdrawals in a kernel | From 180 to 150 µs a miss, of which there were 4 to 29 a second |
+| Receipts in kernels | Not built. The whole loop has 1.5%, and OpenSSL's BLAKE2s would remain |
+
+**Wrong guess: resumed sessions.** With a P-256 certificate a gateway issues no ticket, so there is none to write or to open.
+A connection that is used once takes ten system calls: `accept4`, Python's `getsockname`, a check for a closed peer, three reads, two writes, `epoll_ctl` and `close`.
+Only the second and the third are avoidable, and the check has 0.3%.
+
+### What is left
+
+No remaining part that this design can avoid has over 2% of the worker.
+
+| Part | Share | What it would take |
+|---|--:|---|
+| The first flight of a handshake, mostly X25519 and the signature | 12 to 14%; 22% without UDP | Another transport |
+| `sendmmsg`, and TCP's writes and `close` | 15% | Fewer packets. Loopback also charges their delivery |
+| The answer kernels | 15 to 17% | Their hottest load has 1.3%, and the next ones under 0.5% each |
+| OpenSSL 3.0's lookups of parameters | 1.7% | Calling its provider directly, for about half |
+| zlib's CRC-32 | 1.4% | Carry-less multiplication, for each architecture |
+| A new timer for each round | 1%; 3% without UDP | A periodic `timerfd` |
