@@ -11,6 +11,7 @@ Silence also comes from a lost packet, a tunnel or two dead gateways, where a lo
 |---|---|
 | A session's first sync has two attempts, and then waits 30 to 90 s, 30 to 180 s, and 30 to 240 s | The second attempt leaves a lost gateway. The mean of the first wait is one sync interval |
 | The spent round stays open for 4 s more | A gateway holds syncs for up to 5 s while it renews its lease, and a slow link needs over 3 s |
+| A gateway keeps a session's first datagram for 4 s instead of 0.5 s | In a run with a stall of 1 s on all workers, over 1% of one window's syncs stayed unanswered. In virtual time, the backlog of a stall lets first syncs expire. The run was not traced or repeated |
 | A response or a quick error makes the budget eight attempts | A restart, a refusal or an offline phone keeps the old backoff |
 | A connection that fails after 0.9 s or more was shed, and waits up to 240 s at once | `fetch` reports a reset, a refusal and a missing network alike, so only the time is evidence. The gateway holds a connection for 1 s before it resets it |
 | A probe only after each fifth wait, or in the next session | Probes of a backlog cause a second overload with only port 443 |
@@ -58,8 +59,13 @@ A backlog no longer uses all spare capacity: its last device needs up to one mor
 
 After the silence of 33 s, new syncs are normal after 25 s instead of 30. From 70 s on, the sync rate swings by 23% of its mean, and by 79% without the subtraction of the delay. 0.5.0 has 55%.
 
+On separate machines, one power loss with 3,000,000 devices and the day's other changes was over after 47 s instead of 108, without a second overload. The target is 45 s.
+From 70 s on, the slates stayed between 56,000 and 61,000 a second, instead of 37,000 and 74,000. Syncs that began in the outage had a p99 of 95 s.
+
 ## What stays missed
 
+- **Three times the capacity on separate machines,** in one run: 2.02 attempts a sync and no collapse, but a goodput of 47% in the worst 10 s. Scrolling devices over UDP had a p99 of 2.3 s for 20 s, and of 41 s once the second rounds arrived.
+  Afterwards, new syncs had a p99 of 250 to 1,300 ms while the backlog drained. The model shows neither, because its priorities are exact and it calls 0.5 s normal. A longer first wait would help both, and costs minutes in a tunnel.
 - **Ten times the capacity** has no goodput, and is not normal within 190 s. Two packets for each session take 1.3 of the machine, and afterwards 570 s of work return at four to nine times the capacity.
   Only the prototype's waits were normal in time, after 25 s with the retry port. They make every device in a tunnel wait for up to four minutes.
 - **With packets at 0.14 of a sync,** three times the capacity has a goodput of 3% and 2.35 attempts a sync, and is normal after 65 s. With probes after the third wait, it was not within 290 s.

@@ -31,7 +31,15 @@ def test_queue_serves_scrolling_devices_before_new_sessions_and_late_packets_las
     queue_packets(queue, 0.1)
     assert take_packets(queue, 4, 0.1) == [(4, 0.1), (3, 0.1), (3, 0.01), (2, 0.1)]
     assert not queue.drop_packets(0.1, RoundBudget())
-    assert queue.drop_packets(2.0, RoundBudget()) and not queue
+    assert queue.drop_packets(2.0, RoundBudget())
+    assert [queue.count_packets(kind) for kind in RequestKind] == [0, 0, 2, 0, 0]
+    assert queue.drop_packets(4.2, RoundBudget()) == RequestKind.OPENING_SYNC and not queue
+
+
+def test_old_first_sync_raises_no_shed_level():
+    queue = PacketQueue()
+    queue_packets(queue, 0.0, [RequestKind.OPENING_SYNC])
+    assert queue.take_packets(2.0, RoundBudget()) == 0 and queue.count_taken_packets() == 1
 
 
 def test_uploads_are_dropped_unread_while_they_are_shed():

@@ -28,7 +28,10 @@ from splitrank.protocol.datagrams import DATAGRAM_VERSION, MAX_DATAGRAM_BYTES, M
 # Of each kind. A full ring drops its oldest packet, which is late. Only a backlog touches most of the memory.
 RING_LENGTH = 4096
 _UPLOAD, _DELAYED_SYNC = int(RequestKind.UPLOAD), int(RequestKind.DELAYED_SYNC)
+_OPENING_SYNC = int(RequestKind.OPENING_SYNC)
 _KIND_COUNT = len(RequestKind)
+# Its device accepts an answer for 5 s, and then retries only after 30 s or more. See journal/retry-budget.md.
+_OPENING_EXPIRY_SECONDS = 4.0
 
 PACKET = define_record("length", arrival_time="f8", route=ROUTE)
 QUEUE = define_record(
@@ -114,9 +117,8 @@ def _add_arrival(queue: Queue, arrival: Annotated[Fields, _ARRIVAL], now: float)
 def _drop_packets(queue: Queue, now: float, sheds_uploads: bool) -> int:
     for kind in range(_KIND_COUNT):
         is_shed = sheds_uploads and kind == _UPLOAD
-        while queue.lengths[kind] and (
-            is_shed or _get_oldest_delay(queue, kind, now) > DATAGRAM_EXPIRY_SECONDS
-        ):
+        expiry_seconds = _OPENING_EXPIRY_SECONDS if kind == _OPENING_SYNC else DATAGRAM_EXPIRY_SECONDS
+        while queue.lengths[kind] and (is_shed or _get_oldest_delay(queue, kind, now) > expiry_seconds):
             _drop_oldest(queue, kind)
     max_dropped_kind, queue.max_dropped_kind = queue.max_dropped_kind, _UPLOAD
     return int(max_dropped_kind)
@@ -141,7 +143,8 @@ def _take_kind(queue: Queue, kind: int, limit: int, now: float) -> float:
     queue_delay = 0.0
     while queue.lengths[kind] and queue.taken_count < min(limit, MAX_JOB_COUNT):
         packet = _take_packet(queue, kind, select_queue_end(_get_oldest_delay(queue, kind, now)) < 0)
-        queue_delay = max(queue_delay, now - packet.arrival_time)
+        if now - packet.arrival_time <= DATAGRAM_EXPIRY_SECONDS:  # Older ones get only spare time.
+            queue_delay = max(queue_delay, now - packet.arrival_time)
     return queue_delay
 
 
