@@ -23,6 +23,7 @@ from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, Up
 from splitrank.protocol.token_format import compute_shard, get_device_id, parse_token
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 from splitrank.store.views import StoreView
@@ -186,7 +187,7 @@ async def test_erased_device_syncs_and_gets_its_receipt_but_cannot_upload(tmp_pa
         assert (await audit_version(operator.stores, (await operator.publish()).model.version)).is_match
 
 
-async def test_first_read_of_all_buckets_takes_few_calls(tmp_path):
+async def test_first_read_of_all_buckets_takes_few_calls_also_after_a_failure(tmp_path):
     class CountingStore(StoreView):
         call_count = 0
 
@@ -196,6 +197,8 @@ async def test_first_read_of_all_buckets_takes_few_calls(tmp_path):
 
         async def get_range(self, start_key, end_key, limit):
             self.call_count += 1
+            if self.call_count == 3:
+                raise StoreUnavailableError("the second range has no answer")
             return await super().get_range(start_key, end_key, limit)
 
     device_ids, later_id = {bytes([index] * 16) for index in range(128)}, bytes(15) + b"\x07"
@@ -204,8 +207,10 @@ async def test_first_read_of_all_buckets_takes_few_calls(tmp_path):
         await revoke_devices(records, device_ids, None)
         await record_erasures(records, [bytes(range(16))], 1)
         follower = RevocationFollower(counting_store := CountingStore(store))
+        with pytest.raises(StoreUnavailableError):
+            await follower.refresh()
         await follower.refresh()
-        assert follower.device_ids == device_ids and counting_store.call_count == 5
+        assert follower.device_ids == device_ids and counting_store.call_count == 7
         await revoke_devices(records, [later_id], None)
         await follower.refresh()
-        assert follower.device_ids == device_ids | {later_id} and counting_store.call_count == 7
+        assert follower.device_ids == device_ids | {later_id} and counting_store.call_count == 9

@@ -231,8 +231,9 @@ class AccessFollower(KeyFollower):
 
     async def _adopt_value(self, value: bytes | None) -> None:
         revisions = decode_revisions(value)
-        if REVOKED_PREFIX in self._name_prefixes and not self._revisions:
-            await self._read_buckets(sorted(name for name in revisions if name.startswith(REVOKED_PREFIX)))
+        if REVOKED_PREFIX in self._name_prefixes and not self.has_polled:
+            unread_names = revisions.keys() - self._revisions.keys()
+            await self._read_buckets(sorted(name for name in unread_names if name.startswith(REVOKED_PREFIX)))
         for name, revision in revisions.items():
             if name.startswith(self._name_prefixes) and revision != self._revisions.get(name):
                 self._adopt_record(name, await read_stored_record(self._store, name))
