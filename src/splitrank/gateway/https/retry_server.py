@@ -1,19 +1,24 @@
 """The HTTP server of the retry port, which gets only a worker's spare time. See journal/surge-backlog.md."""
 
 import asyncio
+import socket
 
 from splitrank.gateway.admission import AdmissionController
+from splitrank.gateway.https.connection import READABLE
 from splitrank.gateway.https.connection_table import ServerLimits
 from splitrank.gateway.https.messages import RequestHandler
 from splitrank.gateway.https.server import HttpServer
 from splitrank.gateway.https.source_history import SourceHistory
 from splitrank.gateway.https.tls import TlsTerminator
 
+# In a longer accept queue, connections would time out. The kernel drops further SYNs, which on this port
+# costs less than resets: journal/surge-collapse.md.
+_RETRY_BACKLOG = 32
 _PAUSED_POLL_SECONDS = 0.005  # A new budget can end a pause early.
 
 
 class RetryServer(HttpServer):
-    """A connection carries one request."""
+    """The excess stays in the kernel, where it costs the worker nothing. A connection carries one request."""
 
     def __init__(
         self,
@@ -31,23 +36,31 @@ class RetryServer(HttpServer):
         self.table.is_draining = self._sheds_connections = True
         self._worker_admission = admission
         self._last_start_time = 0.0
-        self._next_poll: asyncio.TimerHandle | None = None
 
-    def _may_start_connections(self, now: float) -> bool:
-        """During a pause, rounds without end would starve the worker's other threads."""
-        return now >= self._last_start_time + self._worker_admission.budget.retry_pause_seconds
+    def listen(self, host: str, port: int) -> int:
+        bound_port = super().listen(host, port)
+        for listening in self._listening_sockets.values():
+            listening.listen(_RETRY_BACKLOG)
+        return bound_port
 
-    def _get_start_limit(self) -> int:
-        return self._worker_admission.budget.retry_handshake_count
+    def _set_polled_events(self, listening: socket.socket, events: int) -> None:
+        if listening.fileno() in self._listening_sockets:  # A stopping server has closed it.
+            self.table.poller.modify(listening.fileno(), events)
 
-    def _start_connections(self, now: float) -> None:
-        if self._may_start_connections(now):
+    def _accept_sockets(
+        self, listening: socket.socket, now: float, min_count: int, max_count: int = _RETRY_BACKLOG
+    ) -> None:
+        budget = self._worker_admission.budget
+        if now >= self._last_start_time + budget.retry_pause_seconds:
+            super()._accept_sockets(listening, now, min_count, min(max_count, budget.retry_handshake_count))
+            return
+        # A readable socket would start rounds without end, and starve the worker's other threads.
+        self._set_polled_events(listening, 0)
+        asyncio.get_running_loop().call_later(
+            _PAUSED_POLL_SECONDS, self._set_polled_events, listening, READABLE
+        )
+
+    def _start_connections(self, now: float) -> int:
+        if started_count := super()._start_connections(now):  # An abandoned connection starts no pause.
             self._last_start_time = now
-            super()._start_connections(now)
-        if self._queue and not self._next_poll:
-            self._next_poll = asyncio.get_running_loop().call_later(_PAUSED_POLL_SECONDS, self._poll_queue)
-
-    def _poll_queue(self) -> None:
-        self._next_poll = None
-        if self._queue:  # A stopped server has emptied it.
-            self.rounds.request_round()
+        return started_count
