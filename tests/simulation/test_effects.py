@@ -115,8 +115,11 @@ def get_metric(name):
 
 
 def compute_upload_delay(run):
-    """Return the total time from training to sending, in a run without retries."""
-    send_times = [each.intended_time for each in run.select(Exchange, path=UPLOADS_PATH)]
+    """Return the total time from training to each upload's first attempt. A retry has the same body."""
+    first_times = {}
+    for each in run.select(Exchange, path=UPLOADS_PATH):
+        first_times[each.request] = min(each.intended_time, first_times.get(each.request, each.intended_time))
+    send_times = first_times.values()
     return sum(send_time - train.time for send_time, train in zip(send_times, run.select(Train), strict=True))
 
 
