@@ -11,3 +11,9 @@ CI found it: a test of the storefront failed by chance with `net::ERR_ABORTED`. 
 | Until its reload, a tab could send requests with the previous shopper's token | Only the pending reset blocked them | A replaced token blocks them too |
 
 The cost: a tab waits for another tab's request for an identity, for at most 10 s, before it sends its own.
+
+A loop of offline resets in two tabs had 9 aborted navigations in 57 rounds before the fix, and none in 60 after it.
+
+In CI the test also hung until its timeout, and so did 1 of 41 runs of the old page. CI's event loop had no timer, so the test was in a
+call of Playwright that has no timeout: `evaluate`, or the closing of the context. Which one is not known. Neither that loop nor a
+plain page that reloads repeatedly ever hung.

@@ -9,3 +9,8 @@ CI found both.
 
 Two more failures of that run have no fix. `test_graceful_shutdown_of_four_nodes_after_a_lost_fifth` logged a lost quorum around
 the stop, which waits only 15 s for the removal of the lost voter. A quota test got no status from etcd within 1 s.
+
+In the rolling upgrade from 0.4.0, `store status` once failed for 90 s. The cause is not known. With forced evictions of the first two
+nodes, under the test's load on two cores, the test passed. There, `store status` failed only for about 10 s after the crash of every
+node, because an aggregator had "no verdict within 1.5 s". The log of the failure has that message too. The upgrade tests now print
+each new output of that command.
