@@ -2,8 +2,8 @@
 
 **Problem.** After a loss, the p99 of syncs and uploads stayed about four times as high for the rest of a run, with idle cores.
 
-**Result.** Uploads meet their target of 1 s on one host. **Syncs still miss theirs**, which is the p99 before the loss. Two designs reach it or come close, and both cost more than they gain.
-Every figure is from four cores of a busy 32-core AMD EPYC machine, with 100,000 items.
+**Result.** Uploads meet their target of 1 s on one host, and take 1.1 s on separate machines. **Syncs still miss theirs**, which is the p99 before the loss. Two designs reach it or come close, and both cost more than they gain.
+Unless stated, figures are from four cores of a busy 32-core AMD EPYC machine, with 100,000 items.
 
 ## Which lists name the lost node
 
@@ -57,6 +57,9 @@ The rule applies only without a sync in the last 90 s, and not while syncs fail.
 At [40 µs an upload](worker-cost.md) and with their handshakes, the added attempts should cost the reference fleet's gateways about 3%, which was not measured either. Apps that upload as they leave the feed pay nothing.
 
 With the rule in the product, the same scenario had an upload p99 of 700 ms before the loss, and 920 to 1,000 ms in each 10 s from 10 s after it. The longest upload took 4.8 s. With round trips of 60 ms, the prototype's p99 was 1.2 s.
+
+On separate machines, with 3,000,000 devices, the p99 was 840 ms before the loss of a zone and **1,100 ms** after it, instead of 3,300. The longest upload took **14 s**, against a target of 12, and was not traced.
+Acknowledgments are slower there, so only a retry at once is likely to reach 1 s.
 
 ## What remains
 
