@@ -35,6 +35,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The load generator](load-generator.md)
 - [Measurement runs on an idle machine](measurement-runs.md)
 - [Leads on gateways](leads-gateway.md)
+- [The main job and its failures at full size](full-size-runs.md)
+- [What the switch of the feature space costs](space-switch.md)
+- [Single slow seconds on nodes that are a fifth idle](stalls.md)
 
 <details><summary>Bugs</summary>
 
@@ -75,6 +78,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [How a device shows that it has tried every gateway](failover-after-isolation.md)
 - [What shows that the store commits nothing](outage-evidence.md)
 - [The collapse in a surge, and the design of its fix](surge-collapse.md)
+- [A retry budget for each device](retry-budget.md)
+- [Devices that keep trying a lost gateway](saved-gateway-lists.md)
 
 <details><summary>Bugs</summary>
 
@@ -108,6 +113,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A node that started in an outage served its own clock](bug-start-in-outage-serves-own-clock.md)
 - [A store node that had not started voted for an outage](bug-unstarted-node-votes-for-outage.md)
 - [A worker leaked memory with many combinations of arms and segments](bug-variants-leak-memory.md)
+- [A refusal that asked for 1 s ended in a wait of 34 s](bug-brief-refusal-long-wait.md)
+- [The first nodes to answer after a power loss got every device's next sync](bug-store-nodes-take-devices.md)
 
 </details>
 
@@ -238,6 +245,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A stall was reported as damage](bug-stall-reported-as-damage.md)
 - [One stalled disk stopped a shard](bug-stalled-disk-blocks-shard.md)
 - [`store status` created a SQLite store under the wrong user](bug-status-creates-store.md)
+- [A slow first commit failed with "the leader changed"](bug-slow-first-commit.md)
 
 </details>
 
@@ -621,6 +629,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A surface was empty although the device held its items](bug-term-collision-empties-surface.md)
 - [A tile outside the library missed the start of its sale](bug-unheld-tile-misses-sale.md)
 - [Leaving a page just after a session lost its upload](bug-upload-lost-on-leaving.md)
+- ["New device" reloaded each tab several times, and could replace the device twice](bug-storefront-reloads.md)
 
 </details>
 
@@ -649,6 +658,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Review of the changes to the file readers](review-file-readers.md)
 - [Review of product identity, library repairs and a worker's caches](review-identity-and-plans.md)
 - [Review of the evidence of an outage](review-outage-evidence.md)
+- [Review of taps, the storefront, the dashboard and dead addresses](review-browser-and-addresses.md)
 
 <details><summary>Bugs</summary>
 
@@ -661,5 +671,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The checker replayed a response that the device had not installed](bug-checker-replays-other-response.md)
 - [The independent check refused an old title that awaited the item's whole row](bug-checker-title-after-region-change.md)
 - [A planted violation showed only in some histories](bug-checker-uncertain-history.md)
+- [The fleet's report assumed the time of a fault](bug-report-assumes-fault-time.md)
+- [Two tests failed on a starved machine although the product was right](bug-tests-that-depend-on-load.md)
 
 </details>
