@@ -1,5 +1,10 @@
+import numpy as np
 import pytest
 
+from fixtures.cluster import run_cluster
+from fixtures.waiting import wait_until
+from splitrank.cluster.children import get_metrics_directory
+from splitrank.environment import get_monotonic_time
 from splitrank.gateway.https.source_history import RETRYING, SCROLLING, UNKNOWN, SourceHistory
 
 HOST = "192.0.2.1"
@@ -72,3 +77,35 @@ def test_scrolling_devices_keep_no_other_address_from_becoming_a_retrying_one():
         history.record_reset(host, 160)
         priorities.append(history.get_priority(host, 161))
     assert UNKNOWN not in priorities
+
+
+@pytest.mark.parametrize("start_time", [0.5, 2**20 - 100.0])
+def test_workers_together_erase_only_the_expired_entries(tmp_path, start_time):
+    workers = [
+        SourceHistory(tmp_path / "history", worker_count=3, max_sync_age_seconds=150) for _ in range(3)
+    ]
+    hosts = [f"10.0.{index >> 8}.{index & 255}" for index in range(2000)]
+    for host in hosts:
+        workers[0].record_sync(host, start_time)
+        workers[0].record_reset(host, start_time)
+
+    def count_entries_after_erasure(age_seconds):
+        for worker in workers * 60:
+            worker.erase_expired_entries(start_time + age_seconds)
+        return np.count_nonzero(np.fromfile(tmp_path / "history", np.uint32)[:-1])
+
+    assert count_entries_after_erasure(29) > 1.98 * len(hosts)
+    assert (
+        0.99 * len(hosts) < count_entries_after_erasure(31) == count_entries_after_erasure(149) <= len(hosts)
+    )
+    assert count_entries_after_erasure(151) == 0
+
+
+@pytest.mark.slow
+async def test_running_node_erases_expired_addresses(tmp_path):
+    async with run_cluster(tmp_path, settings={"gateway": {"tls_enabled": True}}) as (cluster, _):
+        path = get_metrics_directory(cluster.config) / "source-history"
+        history = create_history(path)
+        for index in range(2000):
+            history.record_sync(f"2001:db8::{index:x}", get_monotonic_time() - 1000)
+        await wait_until(lambda: np.count_nonzero(np.fromfile(path, np.uint32)) < 1900)

@@ -1,11 +1,17 @@
 """The priority of a connection before its handshake, by its source address. See journal/surge-collapse.md."""
 
+import asyncio
 import contextlib
 import math
 import mmap
 import os
 import zlib
 from pathlib import Path
+from typing import NoReturn
+
+import numpy as np
+
+from splitrank.environment import get_monotonic_time
 
 # After a reset, a session's first sync waits 30 s or more if the device has a library.
 # So only a new installation, a scrolling device or an app up to 0.5.0 is RETRYING.
@@ -16,6 +22,8 @@ _TICKS_PER_SECOND, _TICK_MASK = 16, (1 << 24) - 1  # They wrap after 12 days.
 _MAX_LEAD_TICKS = 60 * _TICKS_PER_SECOND
 _MIN_AGE_SECONDS = 0.25  # An address that many devices share always has a younger entry.
 _MAX_RESET_AGE_SECONDS = 30
+_ERASURE_INTERVAL_SECONDS = 1.0
+_PARTS_PER_WORKER = 32  # An erasure reads one part, so each entry is read about every 32 s.
 
 
 def _map_file(path: Path | None, size: int) -> mmap.mmap:
@@ -45,6 +53,11 @@ class _TimeTable:
         tick = int(now * _TICKS_PER_SECOND) & _TICK_MASK
         self._entries[checksum % len(self._entries)] = checksum & ~_TICK_MASK | tick
 
+    def erase_part(self, part_index: int, part_count: int, now: float, max_age_seconds: float) -> None:
+        entries = np.asarray(self._entries).reshape(part_count, -1)[part_index]
+        ticks = np.uint32(int(now * _TICKS_PER_SECOND) + _MAX_LEAD_TICKS & _TICK_MASK) - entries & _TICK_MASK
+        entries[(ticks > _MAX_LEAD_TICKS + max_age_seconds * _TICKS_PER_SECOND) & (entries != 0)] = 0
+
 
 class SourceHistory:
     """When each address last had a sync answered, and a connection reset.
@@ -58,9 +71,22 @@ class SourceHistory:
             _SYNC_SLOTS_PER_WORKER * worker_count,
             _RESET_SLOTS_PER_WORKER * worker_count,
         )
-        entries = memoryview(_map_file(path, 4 * (sync_count + reset_count))).cast("I")
-        self._syncs, self._resets = _TimeTable(entries[:sync_count]), _TimeTable(entries[sync_count:])
+        entries = memoryview(_map_file(path, 4 * (sync_count + reset_count + 1))).cast("I")
+        self._syncs, self._resets = _TimeTable(entries[:sync_count]), _TimeTable(entries[sync_count:-1])
+        self._erasure_cursor, self._part_count = entries[-1:], _PARTS_PER_WORKER * worker_count
         self._max_sync_age_seconds = max_sync_age_seconds
+
+    async def run(self) -> NoReturn:
+        """An entry identifies an IPv4 address almost uniquely, so it is erased once it gives no priority."""
+        while True:
+            await asyncio.sleep(_ERASURE_INTERVAL_SECONDS)
+            self.erase_expired_entries(get_monotonic_time())
+
+    def erase_expired_entries(self, now: float) -> None:
+        """Erase those in the next part of each table. The workers share the cursor."""
+        index = self._erasure_cursor[0] = (self._erasure_cursor[0] + 1) % self._part_count
+        self._syncs.erase_part(index, self._part_count, now, self._max_sync_age_seconds)
+        self._resets.erase_part(index, self._part_count, now, _MAX_RESET_AGE_SECONDS)
 
     def get_priority(self, host: str, now: float) -> int:
         checksum, priority = zlib.crc32(host.encode()), SCROLLING
