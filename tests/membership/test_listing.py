@@ -16,6 +16,7 @@ from splitrank.membership.listing import GatewayNodeStatus, NodeListing
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.membership.weights import RAMP_SECONDS
 from splitrank.protocol.sync_body import decode_sync_body
+from splitrank.runtime.secrets import SecretFiles
 
 pytestmark = pytest.mark.virtual_time
 
@@ -24,11 +25,15 @@ def get_address(node):
     return node.config.get_gateway_address(node.config.address)
 
 
-async def list_next_nodes(shop, node, device_count, *, starts_session=False):
+async def list_next_nodes(shop, node, device_count, *, starts_session=False, is_isolated=False):
     """Return the order of the nodes for each new device that `node`, its app's only gateway, has answered."""
     nodes, orders = {get_address(each): each for each in shop.nodes}, []
     for _ in range(device_count):
-        response = decode_sync_body((await shop.post_sync(node, shop.encode_sync(), "")).body).response
+        message = shop.encode_sync()
+        if is_isolated:  # It answers only a device that returns.
+            await shop.post_sync(node, message, "")
+            await shop.wait_for_return()
+        response = decode_sync_body((await shop.post_sync(node, message, "")).body).response
         gateways = GatewayList([get_address(node)], Random(0))
         gateways.set_listed(response.gateways, get_address(node), is_draining=response.is_draining)
         if starts_session:
@@ -54,6 +59,33 @@ async def test_lists_name_store_nodes_only_while_the_gateway_nodes_are_gone(tmp_
             assert first in gateway_nodes and second is store_node
         await asyncio.sleep(65)
         assert await list_next_nodes(shop, store_node, 1) == [[store_node]]
+
+
+@pytest.mark.parametrize("method", ["command", "join secret", "command after a stop"])
+async def test_revoked_gateway_nodes_leave_the_lists_within_seconds(tmp_path, method):
+    async with open_shop(tmp_path, 1, gateway_node_count=2, store_settings={"backend": "etcd"}) as shop:
+        store_node, *gateway_nodes = shop.nodes
+        if method == "command after a stop":
+            await asyncio.gather(*(node.kill() for node in gateway_nodes))
+            await asyncio.sleep(20)
+        if method == "join secret":
+            SecretFiles(store_node.config.secrets_directory).join_secret.write_text("replacement\n")
+        else:
+            for node in gateway_nodes:
+                await shop.operator.revoke_gateway_node(node.config.name)
+        await asyncio.sleep(6)
+        assert await list_next_nodes(shop, store_node, 10) == [[store_node]] * 10
+
+
+async def test_store_node_that_cannot_read_the_heartbeats_is_second_in_its_lists(tmp_path):
+    async with open_shop(tmp_path, gateway_node_count=2) as shop:
+        survivor, gateway_nodes = shop.nodes[0], shop.nodes[3:]
+        await asyncio.sleep(RAMP_SECONDS + 10)
+        assert all({*order} == {*gateway_nodes} for order in await list_next_nodes(shop, survivor, 10))
+        await asyncio.gather(*(node.kill() for node in shop.nodes[1:]))
+        await asyncio.sleep(20)
+        for order in await list_next_nodes(shop, survivor, 10, is_isolated=True):
+            assert order[0] in gateway_nodes and order[1] is survivor
 
 
 @pytest.mark.parametrize("seed", list_seeds(1))
@@ -123,3 +155,10 @@ async def test_pool_without_gateway_nodes_keeps_its_store_nodes():
     listing, (omitted, kept, _) = create_listing(("", "other", "other"))
     record_poll(listing, [omitted, kept], "ll")
     assert kept in listing.nodes and omitted not in listing.nodes
+
+
+async def test_node_whose_own_heartbeats_are_late_does_not_follow_itself():
+    listing, (own_node,) = create_listing()
+    statuses = [GatewayNodeStatus(each, 1.0, False, False) for each in (own_node, NodeAddress("other"))]
+    listing.record_poll([own_node], statuses)
+    assert own_node in listing.nodes and listing.silent_names == {"other"}

@@ -14,6 +14,7 @@ from splitrank.config.node import MAX_WEIGHT, MIN_WEIGHT, NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import (
+    EXPIRY_MISSED_HEARTBEATS,
     HEARTBEAT_INTERVAL_SECONDS,
     MembershipFollower,
     NodeLoad,
@@ -31,7 +32,6 @@ from splitrank.runtime.secrets import (
 )
 from splitrank.store.interface import Store, StoreUnavailableError
 
-_EXPIRY_MISSED_HEARTBEATS = 60
 _START_TIMEOUT_SECONDS = 12.0  # For the gateway's first answer.
 _DEREGISTRATION_TIMEOUT_SECONDS = 2.0
 
@@ -124,7 +124,7 @@ class NodeAnnouncer:
             is_pool_returning=self.membership.listing.is_pool_returning,
         )
         if not config.is_gateway_node:
-            for name in self.membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
+            for name in self.membership.list_silent_names(EXPIRY_MISSED_HEARTBEATS):
                 await self._delete_registration(name)
 
     def _read_token_key_digests(self) -> dict[int, bytes]:

@@ -16,6 +16,7 @@ from splitrank.admin.reports import NodeReport, get_report_key
 from splitrank.catalog.announcements import LOADED, LOADING, PROGRESS_PREFIX
 from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY
+from splitrank.cluster.revoked_registrations import RegistrationWatcher
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX, TOKEN_ARMS_PREFIX, read_settings
@@ -214,6 +215,7 @@ def _get_credential(request: web.Request) -> bytes:
 
 def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:
     shared_store = _SharedStore(store)
+    watcher = RegistrationWatcher(authenticator, shared_store.write_values)
 
     async def handle_request(request: web.Request) -> web.Response:
         credential = _get_credential(request)
@@ -222,6 +224,8 @@ def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) 
             call = _CALL_DECODER.decode(await request.read())
             if not isinstance(call, _GetLocalValue):
                 await shared_store.require_quorum()
+            if isinstance(call, _Commit) and get_heartbeat_key(node_name) in call.puts:
+                watcher.record_heartbeat(node_name, credential)
             result = await call.run(shared_store, node_name)
             authenticator.verify_credential(credential)  # It may have been revoked during a wait.
         except NodeCredentialError as error:

@@ -27,6 +27,7 @@ from splitrank.store.prepared_commits import commit_after_prepared
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
+EXPIRY_MISSED_HEARTBEATS = 60  # A gateway node's registration is then deleted.
 _RETRY_DELAY_SECONDS = 0.25
 _SUSPECT_MISSED_HEARTBEATS = 2
 _LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
@@ -323,6 +324,7 @@ class MembershipFollower:
             if self.get_health(name).state is not NodeState.DRAINING
         ]
         self.listing.record_poll(self.live_nodes, gateway_nodes)
+        self.listing.poll_time = self.controls_confirmed_at
 
     async def run(self) -> None:
         last_error = ""

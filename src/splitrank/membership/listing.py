@@ -1,5 +1,6 @@
 """Which nodes the devices' gateway lists name. See journal/bug-store-nodes-take-devices.md."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -7,9 +8,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from splitrank.config.node import MIN_WEIGHT, NodeAddress, NodeConfig
+from splitrank.environment import get_monotonic_time
 
 MIN_GATEWAY_NODE_COUNT = 2  # With fewer in their pool, store nodes keep their devices.
 _MAX_ABSENT_POLL_COUNT = 60  # As long as the registration of a silent node lasts.
+_MAX_POLL_AGE_SECONDS = 5.0  # After this time without a poll, any listed node may be gone.
 # An outage starts below the first fraction of the gateway nodes' weight being ready, and ends at the second,
 # which two zones of three exceed.
 _OUTAGE_START_FRACTION, _OUTAGE_END_FRACTION = 0.5, 0.6
@@ -35,9 +38,17 @@ class NodeListing:
         self._absent_counts: dict[str, int] | None = None  # By gateway node, the polls since it was ready.
         self._has_outage = False  # Of most gateway nodes.
         self.nodes: tuple[NodeAddress, ...] = (config.address,)  # By name; never empty.
-        self.silent_names: frozenset[str] = frozenset()  # Of `nodes`. They may never return.
+        self.poll_time = -math.inf  # The monotonic time at which the store had the recorded heartbeats.
+        self._names = frozenset([config.name])  # Of `nodes`.
+        self._silent_names: frozenset[str] = frozenset()
         self.is_pool_returning = False  # In an outage, if this node's pool has enough gateway nodes.
         self.sheds_devices = False  # Whether a device that this node answers must go to its first entry next.
+
+    @property
+    def silent_names(self) -> frozenset[str]:
+        """Those of `nodes` that may never return. A list that starts with one has this node second."""
+        is_outdated = get_monotonic_time() > self.poll_time + _MAX_POLL_AGE_SECONDS
+        return self._names if is_outdated and self._config.name not in self._names else self._silent_names
 
     def record_poll(
         self, live_nodes: Sequence[NodeAddress], gateway_nodes: Sequence[GatewayNodeStatus]
@@ -60,8 +71,10 @@ class NodeListing:
             if name not in gateway_names and pool_counts[node.pool] >= MIN_GATEWAY_NODE_COUNT
             if self._has_outage or node.weight <= MIN_WEIGHT
         }
-        self.nodes = tuple(nodes[name] for name in sorted(nodes.keys() - omitted_names))
-        self.silent_names = frozenset(each.address.name for each in returning if not each.is_alive)
+        self._names = frozenset(nodes.keys() - omitted_names)
+        self.nodes = tuple(nodes[name] for name in sorted(self._names))
+        silent_names = frozenset(each.address.name for each in returning if not each.is_alive)
+        self._silent_names = silent_names - {self._config.name}
         own_pool_count = pool_counts[self._config.address.pool]
         self.is_pool_returning = self._has_outage and own_pool_count >= MIN_GATEWAY_NODE_COUNT
         is_substitute = self._has_outage or self._config.name in omitted_names
