@@ -32,6 +32,7 @@ CONNECTION_FRACTION = 0.1  # Of the sessions. Half of the scrolling ones keep th
 MEAN_SESSION_COST = 1 + CONNECTION_FRACTION * (CONNECTION_COST - 1)
 OPENING_FRACTION = 0.21  # Of the normal syncs.
 INTERVAL_SECONDS = 60
+MEAN_ABSENCE_SECONDS = 4.8 * 3600
 FAULT_TIME = 10
 NORMAL_LATENCY_SECONDS = 0.5
 
@@ -47,12 +48,15 @@ class Scenario:
     loss_fraction: float = 0  # Of the requests. A response has several datagrams, and some arrive.
     silent_gateway_count: int = 0
     has_retry_port: bool = False
+    new_network_fraction: float = 0  # Of the sessions. Their UDP status is unknown, so they probe at once.
     refusal_seconds: float = 0  # For this long, the other gateways ask for a retry in 1 s.
 
 
 SCENARIOS = {
     "3x": Scenario(surge_factor=3, recovery_seconds=300),
     "3x, dearer packets": Scenario(surge_factor=3, packet_cost=0.14, recovery_seconds=300),
+    "3x, retry port": Scenario(surge_factor=3, recovery_seconds=300, has_retry_port=True),
+    "3x, new networks": Scenario(surge_factor=3, recovery_seconds=300, new_network_fraction=1 / 3),
     "10x": Scenario(surge_factor=10, recovery_seconds=200),
     "10x, retry port": Scenario(surge_factor=10, recovery_seconds=200, has_retry_port=True),
     "2% loss": Scenario(capacity=1500, loss_fraction=0.02),
@@ -91,6 +95,7 @@ class BudgetModel:
         self, scenario: Scenario, scheduler_type: type[Scheduler] = Scheduler, seed: int = 0
     ) -> None:
         self.scenario, self.scheduler_type, self.random = scenario, scheduler_type, Random(seed)
+        self.history_random = Random(seed + 1)
         self.clock, self.event_numbers = VirtualClock(), itertools.count()
         self.events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self.buckets = [(float(BUCKET_SIZE), 0.0)] * GATEWAY_COUNT
@@ -109,7 +114,11 @@ class BudgetModel:
     def start_session(self, is_scrolling: bool) -> None:
         networks = NetworkHistory(self.clock)
         networks.add_round_trip(0.06)
-        networks.record_answer()
+        if is_scrolling or self.history_random.random() >= self.scenario.new_network_fraction:
+            absence_seconds = 0 if is_scrolling else self.history_random.expovariate(1 / MEAN_ABSENCE_SECONDS)
+            self.clock.unix_offset -= absence_seconds
+            networks.record_answer()
+            self.clock.unix_offset += absence_seconds
         networks.set_retry_url_verified(has_retry_port := self.scenario.has_retry_port)
         scheduler = self.scheduler_type(
             self.clock, self.random, networks, has_retry_url=lambda _: has_retry_port

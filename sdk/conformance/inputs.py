@@ -22,7 +22,12 @@ from sdk.conformance.counters import create_changing_case, create_counter_case
 from sdk.conformance.datagrams import create_exchanges
 from sdk.conformance.identities import create_identity_cases
 from sdk.conformance.personal_slates import create_personal_slate_case
-from sdk.conformance.schedules import create_retry_budget_schedule, create_retry_url_schedule, create_schedule
+from sdk.conformance.schedules import (
+    create_retry_budget_schedule,
+    create_retry_url_schedule,
+    create_schedule,
+    create_silent_schedule,
+)
 from sdk.conformance.surfaces import create_surface_case
 from splitrank.catalog.display_encoder import encode_displays
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
@@ -366,6 +371,7 @@ def create_inputs():
             *map(create_schedule, range(24)),
             *map(create_retry_url_schedule, range(10)),
             *map(create_retry_budget_schedule, range(12)),
+            *map(create_silent_schedule, (*range(6), 8)),
             *(create_schedule(seed, has_isolated_gateways=True) for seed in range(12)),
         ],
         "datagrams": create_exchanges(),

@@ -208,7 +208,40 @@ def create_retry_budget_schedule(seed):
                 add_step("record_sync_success", number, 60, 0, 0, 0)
                 if random.random() < 0.7:
                     add_step("end_session")
+                    add_step("suspend", random.choice([100, 50_000]))
                     add_step("start_session")
+    return case | {"steps": steps}
+
+
+def create_silent_schedule(seed):
+    """Verify the retry URL and get one answer, and then stay in silence for two sessions."""
+    case = {"fraction": (0.1, 0.9)[seed % 2], "quiet_seconds": 0.25}
+    run, steps, has_ticket = ScheduleRun(**case), [], seed < 4
+
+    def add_step(*call, time=None):
+        steps.append([round((time or run.clock.now) + 0.0013, 4), *call])
+        run.run_step(*steps[-1])
+
+    add_step("poll", has_ticket, True)
+    add_step("suspend", 4000)
+    add_step("request", "upload")
+    add_step("record_success" if seed % 4 < 2 else "record_failure", 0, *[None] * (seed % 4 >= 2))
+    add_step("cancel", "upload")
+    add_step("start_session")
+    add_step("record_progress", number := len(run.attempts) - 1, False, False)
+    add_step("record_sync_success", number, 60, 0, 0, 0)
+    add_step("end_session")
+    add_step("suspend", (44_000, 43_000)[seed % 2])
+    for poll_count in (32, 14):
+        add_step("start_session")
+        if seed >= 8 and poll_count == 32:  # The first connection is shed.
+            add_step("poll", has_ticket, True, time=run.scheduler.get_due_time())
+            add_step("record_failure", len(run.attempts) - 1, None, time=run.clock.now + 0.95)
+        for _ in range(poll_count):
+            add_step("poll", has_ticket, True, time=run.scheduler.get_due_time())
+        while run.scheduler.is_open(run.attempts[-1]):
+            add_step("poll", has_ticket, True, time=run.scheduler.get_due_time())
+        add_step("end_session")
     return case | {"steps": steps}
 
 

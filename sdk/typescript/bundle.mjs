@@ -71,23 +71,25 @@ function listPrivateFields() {
   );
 }
 
-/** Return the members of scheduler.ts that other files name only after `scheduler.`. None is stored or sent. */
-function listSchedulerMembers() {
-  const scheduler = sources[inputs.indexOf("src/device/scheduler.ts") - 1];
-  const declarations = scheduler.matchAll(/^  (?:private |get )?([a-z]+[A-Z]\w+)(?: =|\??:|\()/gm);
+/** Return the members of MODULE.ts that other files name only after `MODULE.`. None is stored or sent. */
+function listMembers(moduleName) {
+  const module = sources[inputs.indexOf(`src/device/${moduleName}.ts`) - 1];
+  const declarations = module.matchAll(/^  (?:private |get )?([a-z]+[A-Z]\w+)(?: =|\??:|\()/gm);
   return Array.from(declarations, ([, name]) => name).filter(
     (name) =>
       !sources.some(
-        (source) => source !== scheduler && RegExp(`(?<!scheduler\\.)\\b${name}\\b`).test(source),
+        (source) => source !== module && RegExp(`(?<!${moduleName}\\.)\\b${name}\\b`).test(source),
       ),
   );
 }
 
 // tests/device/test_typescript_browser.py observes the first two, and the others also belong to built-in objects.
 const KEPT_NAMES = ["queueUpload", "isBlocked", "isFrozen", "releaseLock"];
-const mangledNames = [...listPrivateMethods(), ...listPrivateFields(), ...listSchedulerMembers()].filter(
-  (name) => !KEPT_NAMES.includes(name),
-);
+const mangledNames = [
+  ...listPrivateMethods(),
+  ...listPrivateFields(),
+  ...["scheduler", "networks"].flatMap(listMembers),
+].filter((name) => !KEPT_NAMES.includes(name));
 
 await build({
   input: "src/index.ts",

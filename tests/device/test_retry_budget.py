@@ -72,27 +72,105 @@ def list_gaps(attempts):
     return [later.start_time - earlier.start_time for earlier, later in itertools.pairwise(attempts)]
 
 
-@given(SEEDS, st.booleans())
-def test_first_sync_retries_early_once_and_then_waits(seed, has_ticket):
-    attempts = Session(seed, has_ticket=has_ticket).poll_attempts(5)
+@given(SEEDS)
+def test_first_sync_retries_early_once_and_then_waits(seed):
+    attempts = Session(seed).poll_attempts(5)
     early_gap, *gaps = list_gaps(attempts)
     assert early_gap < 0.25 and [each.gateway_index for each in attempts] == [0, 1, 2, 3, 4]
-    assert min(gaps) > 30 and gaps[0] < 98 and gaps[1] < 191 and gaps[2] < 254
+    assert min(gaps) > 30 and gaps[0] < 101 and gaps[1] < 191 and gaps[2] < 251
 
 
 @given(SEEDS)
-def test_first_sync_probes_only_after_each_fifth_wait(seed):
+def test_silent_connections_get_two_more_attempts_before_the_first_wait(seed):
+    attempts = Session(seed, has_ticket=False).poll_attempts(7)
+    gaps = list_gaps(attempts)
+    assert [each.gateway_index for each in attempts] == [*range(7)]
+    assert gaps[0] < 0.25 and gaps[1] < 3.5 and gaps[2] < 6.5 and min(gaps[3:]) > 30
+
+
+@given(SEEDS)
+def test_one_shed_connection_beside_a_silent_one_leaves_no_further_attempt(seed):
+    session = Session(seed, has_ticket=False)
+    first, _ = session.run_until(1.1)
+    session.scheduler.record_failure(first)
+    assert not session.run_until(31)
+
+
+@given(SEEDS, st.sampled_from([(11.9, 2), (12.1, 3), (47, 3)]))
+def test_first_sync_after_12_hours_also_tries_the_third_gateway(seed, case):
+    session, (absence_hours, expected_count) = Session(seed), case
+    session.clock.unix_offset += absence_hours * 3600
+    attempts = session.run_until(0.3)
+    assert [(each.route, each.gateway_index) for each in attempts] == [
+        (Route.DATAGRAM, index) for index in range(expected_count)
+    ]
+    assert not session.run_until(5) and session.scheduler.is_open(attempts[0])
+    assert not session.run_until(35) and list_gaps(session.poll_attempts(2))[0] > 30
+
+
+@given(SEEDS)
+def test_first_sync_probes_the_main_url_only_from_its_fourth_wait_on(seed):
     probes = [each for each in Session(seed).run_until(3000) if each.route is Route.PROBE]
-    assert probes and {each.failure_count for each in probes} <= {*range(5, 100, 5)}
+    assert min(each.failure_count for each in probes) >= 4
+    assert min(list_gaps(probes)) > 20
 
 
-def test_session_that_ends_after_two_waits_makes_the_next_one_probe_at_once():
-    (session := Session()).run_until(101)
+def test_probes_reach_every_gateway_of_a_list_of_five():
+    """A probe after each fifth wait had always chosen the same one."""
+    probes = [each for each in Session().run_until(6000) if each.route is Route.PROBE]
+    assert {each.gateway_index % 5 for each in probes} == {*range(5)}
+
+
+def test_first_sync_probes_a_verified_retry_url_after_its_second_wait():
+    attempts = [each for seed in range(100) for each in Session(seed, has_retry_url=True).run_until(1200)]
+    probes = [each for each in attempts if each.route is Route.PROBE and each.failure_count < 4]
+    assert len(probes) > 50 and {(each.failure_count, each.uses_retry_url) for each in probes} == {(2, True)}
+
+
+@given(SEEDS, st.floats(10, 300))
+def test_next_session_waits_at_most_30_s_for_the_previous_one(seed, session_seconds):
+    (session := Session(seed)).run_until(session_seconds)
+    session.scheduler.end_session()
+    session.scheduler.start_session()
+    assert session.scheduler.get_due_time() <= session.clock.now + 30
+
+
+@pytest.mark.parametrize("is_scrolling", [False, True])
+def test_round_that_a_suspension_interrupts_spends_nothing_of_the_next_session(is_scrolling):
+    session = Session()
+    if is_scrolling:
+        session.answer_sync(session.poll_next())
+    session.poll_attempts(2)
+    session.scheduler.end_session()
+    session.clock.now = 3600
+    session.scheduler.start_session()
+    assert session.poll_next().start_time == 3600
+
+
+def test_end_of_a_session_shortens_no_retry_after():
+    session = Session()
+    session.refuse_attempt(session.poll_next(), 5)
+    session.refuse_attempt(session.poll_next(), 100)
+    session.run_until(20)
+    session.scheduler.end_session()
+    session.scheduler.start_session()
+    assert session.poll_next().start_time > 105
+
+
+def test_shed_probe_of_an_unknown_network_is_the_last_attempt_before_the_wait():
+    (session := Session()).scheduler.networks.clear_status()
+    *_, probe = session.run_until(1.25)
+    session.scheduler.record_failure(probe)
+    assert probe.route is Route.PROBE and not session.run_until(31)
+
+
+def test_session_that_ends_in_its_first_wait_makes_the_next_one_probe_at_once():
+    (session := Session()).run_until(11)
     session.scheduler.end_session()
     record = session.scheduler.networks.record
     session.scheduler = Scheduler(session.clock, Random(0), NetworkHistory(session.clock, record))
     session.scheduler.start_session()
-    assert session.run_until(102)[-1].route is Route.PROBE
+    assert session.run_until(12)[-1].route is Route.PROBE
 
 
 def test_unknown_network_gets_both_free_probes_before_the_first_wait():
@@ -100,15 +178,21 @@ def test_unknown_network_gets_both_free_probes_before_the_first_wait():
     assert [each.gateway_index for each in session.run_until(20) if each.route is Route.PROBE] == [1, 2]
 
 
-@pytest.mark.parametrize(("has_ticket", "timeout_seconds"), [(True, 1.5), (False, 3.5)])
-def test_answer_that_a_gateway_holds_for_5_s_is_accepted_and_delays_no_screen(has_ticket, timeout_seconds):
-    session = Session(has_ticket=has_ticket)
-    first, _ = session.run_until(timeout_seconds)
+def test_answer_that_a_gateway_delays_by_10_s_is_accepted_and_delays_no_screen():
+    session = Session()
+    first, _ = session.run_until(1.5)
     assert not session.scheduler.is_sync_pending()
-    assert not session.run_until(5) and session.scheduler.is_open(first)
+    assert not session.run_until(10) and session.scheduler.is_open(first)
 
 
-@pytest.mark.parametrize("seconds", [3, 10])
+def test_connection_is_open_when_a_gateway_ends_a_hold_of_5_s_and_delays_no_screen():
+    session = Session(has_ticket=False)
+    *_, third = session.run_until(3.5)
+    assert not session.scheduler.is_sync_pending()
+    assert not session.run_until(9) and session.scheduler.is_open(third)
+
+
+@pytest.mark.parametrize("seconds", [3, 15])
 def test_returning_network_ends_the_wait(seconds):
     (session := Session()).run_until(seconds)
     session.scheduler.shorten_backoff()
@@ -176,15 +260,23 @@ def test_new_installation_backs_off_only_after_five_shed_rounds():
 def test_rounds_after_a_wait_alternate_between_the_urls_and_close_their_connections():
     session = Session(has_ticket=False, has_retry_url=True)
     session.poll_attempts(2)
-    for expected in [(True, 1.72), (False, 13.22), (True, 1.72)]:
+    for expected in [(True, 6.22), (True, 1.72), (False, 21.22), (True, 1.72)]:
         attempt = session.poll_next()
         while session.scheduler.is_open(attempt):
             session.run_until(session.scheduler.get_due_time())
         assert (attempt.uses_retry_url, round(session.clock.now - attempt.start_time, 2)) == expected
 
 
+def test_blocked_retry_url_delays_a_shed_sync_by_at_most_six_minutes():
+    for seed in range(100):
+        session = Session(seed, has_ticket=False, has_retry_url=True)
+        session.shed_connections(2)
+        attempts = session.poll_attempts(2)
+        assert [each.uses_retry_url for each in attempts] == [True, False] and attempts[1].start_time < 360
+
+
 def test_upload_gets_one_round_while_the_sync_waits():
-    (session := Session()).run_until(10)
+    (session := Session()).run_until(11)
     session.scheduler.end_session()
     session.scheduler.request(RequestType.UPLOAD)
     assert [each.request_type for each in session.run_until(600)] == [RequestType.UPLOAD]
@@ -217,3 +309,17 @@ def test_threefold_surge_with_a_cost_for_each_packet_ends_at_once():
     figures = BudgetModel(replace(SCENARIOS["3x"], recovery_seconds=80)).measure()
     assert figures["attempts_per_sync"] <= 2 and figures["worst_goodput"] >= 0.55
     assert figures["scrolling_p99_s"] <= 5 and figures["recovery_s"] <= 10
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a device on an unknown network probes HTTPS at once"
+)
+def test_threefold_surge_keeps_its_goodput_if_a_third_of_the_networks_are_new():
+    figures = BudgetModel(replace(SCENARIOS["3x, new networks"], recovery_seconds=80)).measure()
+    assert figures["worst_goodput"] >= 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two silent gateways look like an overload")
+def test_recent_device_reaches_the_third_gateway_within_5_s():
+    assert Session().poll_attempts(3)[2].start_time < 5

@@ -105,22 +105,35 @@ def test_scrolling_device_uses_a_verified_retry_url_only_in_its_fourth_and_fifth
     assert [each.attempt.failure_count for each in phone.list_retry_url_requests()] == [3, 4]
 
 
-@pytest.mark.parametrize(("retry_port", "expected_round_count"), [("silent", 1), ("rejecting", 1)])
+@pytest.mark.parametrize(("retry_port", "expected_round_count"), [("silent", 2), ("rejecting", 1)])
 def test_device_forgets_a_retry_url_that_has_become_blocked(retry_port, expected_round_count):
     phone = create_verified_phone()
     phone.is_silent, phone.retry_port = True, retry_port
     phone.open_feed()
     phone.run_for(1)
     phone.is_silent, slate_counter = False, phone.device.client.cache.state.slate_counter
-    phone.run_for(500)
+    phone.run_for(360)
     assert phone.device.client.cache.state.slate_counter > slate_counter and not phone.is_verified
     assert len(phone.list_retry_url_requests()) == expected_round_count
+
+
+def test_run_after_an_unanswered_session_finds_at_once_that_udp_has_become_blocked():
+    phone = FilteredPhone("silent", uses_datagrams=True)
+    phone.restart(has_consent=False)  # No upload is queued, whose commit would save the UDP status.
+    phone.run_session(100)
+    phone.blocks_udp = True
+    phone.restart(has_consent=False)
+    phone.run_session(120)
+    phone.restart(has_consent=False)
+    phone.open_feed()
+    phone.run_for(1)
+    assert phone.device.client.scheduler.networks.get_status() is UdpStatus.BLOCKED
 
 
 def test_session_that_ends_without_an_answer_leaves_the_retry_url_unverified():
     phone = create_verified_phone()
     phone.is_silent, phone.retry_port = True, "silent"
-    phone.run_session(100)
+    phone.run_session(30)
     assert phone.list_retry_url_requests()
     phone.restart()
     assert not phone.is_verified

@@ -55,13 +55,15 @@ const (
 	restartedRoundCount       = 3
 	initialBudgetCount        = 2
 	refilledBudgetCount       = 8
-	probeWaitInterval         = 5
+	silentConnectionCount     = 2
+	probeWaitCount            = 4
+	retryURLProbeWaitCount    = 2
 	minBudgetWaitSeconds      = 30
 	firstBudgetWaitSeconds    = 90
 	maxBudgetWaitSeconds      = 240
 	maxBriefRefusalSeconds    = 2
 	minShedSeconds            = 0.9
-	graceSeconds              = 4
+	graceSeconds              = 9
 	retryURLTimeoutSeconds    = 1.5
 	minIntervalFraction       = 0.25
 	freeProbeCount            = 2
@@ -72,6 +74,7 @@ const (
 	maxListAgeSeconds         = 90
 	fullBatchSeconds          = 0.2
 	udpWorkingSeconds         = 2 * 86400
+	oldAnswerSeconds          = 12 * 3600
 	retryAtOnce               = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
 )
 
@@ -114,6 +117,7 @@ type schedule struct {
 type retryBudget struct {
 	attemptCount, waitCount, backoffOffset int
 	wasShed                                bool
+	resumeTime                             float64 // The end of the current wait, if the session ends.
 }
 
 func (s *schedule) hasYieldedPriority() bool {
@@ -121,7 +125,7 @@ func (s *schedule) hasYieldedPriority() bool {
 }
 
 func (s *schedule) clearFailures() {
-	s.failureCount, s.budget = 0, retryBudget{attemptCount: initialBudgetCount}
+	s.failureCount, s.budget = 0, retryBudget{attemptCount: initialBudgetCount, resumeTime: infinity}
 }
 
 func (s *schedule) getFailover() uint64 {
@@ -194,6 +198,7 @@ func (s *scheduler) isOpen(a *attempt) bool {
 
 func (s *scheduler) startSession() {
 	s.isInSession, s.hasSessionSync, s.freeProbeCount = true, false, freeProbeCount
+	s.schedules[syncRequest].budget.attemptCount = initialBudgetCount
 	if syncs := &s.schedules[syncRequest]; syncs.state == waiting && syncs.dueTime <= s.now {
 		syncs.dueTime, syncs.gatewayIndex, syncs.failoverEndIndex, s.isRetryURLInDoubt = s.now, 0, 0, false
 		syncs.clearFailures()
@@ -202,8 +207,10 @@ func (s *scheduler) startSession() {
 
 func (s *scheduler) endSession() {
 	s.isInSession, s.quietUntil = false, s.now+s.quietSeconds
-	if s.schedules[syncRequest].budget.waitCount > 1 && s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0 {
-		s.udp = udpObservation{expiryTime: -infinity}
+	syncs := &s.schedules[syncRequest]
+	syncs.dueTime = min(syncs.dueTime, syncs.budget.resumeTime)
+	if syncs.budget.waitCount > 0 && s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0 {
+		s.udp, s.freeProbeCount = udpObservation{expiryTime: -infinity}, 0
 	}
 }
 
@@ -361,7 +368,7 @@ func (s *scheduler) requireHTTPS(a *attempt) {
 }
 
 func (s *scheduler) startRound(each *schedule, dueTime float64, hasTicket, hasSlate bool) *attempt {
-	if each.failureCount == 0 {
+	if each.budget.resumeTime = infinity; each.failureCount == 0 {
 		each.firstRoundTime = s.now
 	}
 	seconds := s.now - s.retryCheckTime
@@ -379,8 +386,12 @@ func (s *scheduler) startRound(each *schedule, dueTime float64, hasTicket, hasSl
 	return a
 }
 
+func (s *scheduler) isRetryURLUsable(gatewayIndex int) bool {
+	return (s.isRetryURLVerified || s.isRetryURLInDoubt) && !s.isRetryURLRejected && s.hasRetryURL(gatewayIndex)
+}
+
 func (s *scheduler) selectRetryURL(gatewayIndex int) bool {
-	isSelected := (s.isRetryURLVerified || s.isRetryURLInDoubt) && !s.isRetryURLRejected && s.hasRetryURL(gatewayIndex)
+	isSelected := s.isRetryURLUsable(gatewayIndex)
 	if s.isRetryURLRejected = false; isSelected {
 		s.isRetryURLVerified, s.isRetryURLInDoubt = false, true
 	}
@@ -406,7 +417,8 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 	}
 	if s.isNeeded(each) {
 		wasLate := last.isLate
-		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || last.hasOldList || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
+		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || last.hasOldList || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) ||
+			isSync && last.route == datagramRoute && s.hasThirdDatagram() {
 			s.mayRetryEarly = s.mayRetryEarly && !isSync
 			each.gatewayIndex++
 			return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
@@ -415,11 +427,10 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.lateTime = s.now + 1
 		}
 		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
-		isFree, isPostponed := s.freeProbeCount > 0 && !isWorking, each.budget.waitCount%probeWaitInterval > 0
+		isFree, waitCount := s.freeProbeCount > 0 && !isWorking, each.budget.waitCount
+		isPostponed := waitCount > 0 && waitCount < probeWaitCount && !(waitCount == retryURLProbeWaitCount && s.isRetryURLUsable(last.gatewayIndex))
 		if last.route == datagramRoute && (isFree || isSync && s.probeTime <= dueTime && !isPostponed) {
-			if s.freeProbeCount--; isFree && s.freeProbeCount > 0 {
-				each.budget.attemptCount++
-			}
+			s.freeProbeCount--
 			s.probeTime = s.drawProbeTime()
 			return s.startAttempt(each, probeRoute, dueTime, hasSlate)
 		}
@@ -431,10 +442,11 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 }
 
 func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSlate bool) *attempt {
+	isEarlyProbe := r == probeRoute && each.budget.waitCount == retryURLProbeWaitCount
 	a := &attempt{
 		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate), gatewayIndex: each.gatewayIndex,
 		failureCount: each.failureCount, failover: each.getFailover(), dueTime: dueTime, startTime: s.now,
-		usesRetryURL: r != datagramRoute && s.isBacklog(each, hasSlate) && s.selectRetryURL(each.gatewayIndex),
+		usesRetryURL: (isEarlyProbe || r != datagramRoute && s.isBacklog(each, hasSlate)) && s.selectRetryURL(each.gatewayIndex),
 	}
 	each.lateTime = s.now + s.getLateSeconds(r)
 	if each.lastAttempt != nil {
@@ -489,15 +501,29 @@ func (s *scheduler) recordEvidence(each *schedule, a *attempt, retryAfterSeconds
 
 func (s *scheduler) isBudgetSpent() bool {
 	syncs := &s.schedules[syncRequest]
-	return s.hasSlate && s.isInSession && !s.hasSessionSync && syncs.failoverEndIndex == 0 && syncs.budget.attemptCount <= 0
+	attemptCount := syncs.budget.attemptCount
+	isSilent := func(a *attempt) bool { return a.route != datagramRoute && !a.usesRetryURL }
+	if !syncs.budget.wasShed && syncs.budget.waitCount == 0 && slices.ContainsFunc(syncs.openAttempts, isSilent) {
+		attemptCount += silentConnectionCount
+	}
+	return s.hasSlate && s.isInSession && !s.hasSessionSync && syncs.failoverEndIndex == 0 && attemptCount <= 0
+}
+
+func (s *scheduler) hasThirdDatagram() bool {
+	budget, remainingSeconds := &s.schedules[syncRequest].budget, s.udp.expiryTime-s.now
+	isAnswerOld := s.udp.blockedSeconds == 0 && remainingSeconds > 0 && remainingSeconds <= udpWorkingSeconds-oldAnswerSeconds
+	return s.isBudgetSpent() && budget.attemptCount == 0 && budget.waitCount == 0 && isAnswerOld
 }
 
 func (s *scheduler) startBudgetWait(each *schedule) {
 	budget := &each.budget
 	maxSeconds := min(math.Ldexp(firstBudgetWaitSeconds, budget.waitCount), maxBudgetWaitSeconds)
-	if budget.wasShed {
+	if budget.wasShed && s.isRetryURLInDoubt && budget.waitCount == 1 {
+		maxSeconds = firstBudgetWaitSeconds
+	} else if budget.wasShed {
 		maxSeconds = maxBudgetWaitSeconds
 	}
+	budget.resumeTime = max(each.dueTime, s.now+minBudgetWaitSeconds)
 	each.dueTime = max(each.dueTime, s.now+s.drawUniform(minBudgetWaitSeconds, maxSeconds))
 	budget.waitCount++
 	budget.attemptCount, budget.backoffOffset = 1, each.failureCount+1

@@ -392,11 +392,12 @@ class ProtocolClient:
         self.scheduler.cancel(RequestType.SYNC)
         self._run_logged(lambda: self._installer.remove_personalization(self._commit))
 
-    def _get_network_state(self) -> tuple[object, bool]:
-        return self.tickets.get_record().tickets, self.scheduler.networks.record.is_retry_url_verified
+    def _get_network_state(self) -> tuple[object, bool, int]:
+        record = self.scheduler.networks.record
+        return self.tickets.get_record().tickets, record.is_retry_url_verified, len(record.observations)
 
     def _save_network_state(self) -> None:
-        """A later run of the app must not use a ticket or a retry URL that has left this one unanswered."""
+        """A later run of the app must not trust a ticket, retry URL or UDP status that failed this one."""
         if self._get_network_state() != self._stored_network_state:
             self._run_logged(lambda: self._commit({}))
 

@@ -31,15 +31,21 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
   silence, or four times that at a session's start.
 
 An overloaded gateway is silent, so a session's first sync has a retry budget of two attempts, if the device
-has a slate. Once they are spent, it accepts a late response for 4 s more, and then waits 30 to 90 s before
-each round. The upper bound doubles up to 240 s. Such a sync probes only after each fifth wait, or in the
-next session if this one ends after two waits. Meanwhile an upload gets only one round.
-journal/retry-budget.md has the measurements. Evidence changes the budget:
+has a slate. Once they are spent, it accepts a late response for 9 s more, and then waits 30 to 90 s before
+each round. The upper bound doubles up to 240 s. Such a sync probes at the retry URL after its second wait,
+and otherwise from the fourth on. Meanwhile an upload gets only one round. If the session ends, the wait lasts
+only 30 s, and the network's UDP status becomes unknown. journal/retry-budget.md has the measurements.
+Evidence changes the budget:
 
+- If the network's last datagram was answered over 12 hours ago, the listed gateways may all be gone. So a
+  late second datagram is followed by a third, at the next gateway.
+- An overloaded gateway resets a connection. So while one to a main URL is silent and none was shed, the
+  budget has two more attempts before its first wait.
 - A response, a datagram's socket error, or a connection that fails within 0.9 s shows an ordinary fault. The
   budget becomes eight attempts. After a `retry_after_ms` above 2 s it is one.
-- A connection that fails later was shed by a gateway. The upper bound is then 240 s at once, and a device
-  without a slate loses its shorter backoff of at most 4 s after five rounds.
+- A connection that fails later was shed by a gateway. The upper bound is then 240 s at once, but 90 s for a
+  second wait after the retry URL, which may be blocked. A device without a slate loses its shorter backoff of
+  at most 4 s after five rounds.
 
 After a `retry_after_ms` of up to 2 s in its first eight rounds, a session's sync has the initial backoff for
 three more. A scrolling device keeps its `kind` for three rounds, and subtracts the delay of a sync from its
@@ -86,7 +92,9 @@ _MAX_RESTART_ROUND_COUNT = 8  # In later rounds, no refusal restarts the backoff
 _RESTARTED_ROUND_COUNT = 3  # That many rounds after a brief refusal have the initial backoff.
 _INITIAL_BUDGET_COUNT = 2  # The first attempt and its early retry.
 _REFILLED_BUDGET_COUNT = 8
-_PROBE_WAIT_INTERVAL = 5  # Waits of the retry budget between two probes. They outlast a surge's backlog.
+_SILENT_CONNECTION_BUDGET_COUNT = 2  # Further attempts, because an overloaded gateway resets a connection.
+_PROBE_WAIT_COUNT = 4  # Waits of the retry budget before a probe at the main URL. They outlast a backlog.
+_RETRY_URL_PROBE_WAIT_COUNT = 2
 _FREE_PROBE_COUNT = 2
 _MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
 _EXTRA_FAILOVER_ATTEMPT_COUNT = 12
@@ -111,7 +119,7 @@ _DATAGRAM_TIMEOUT_SECONDS = 1.0
 _HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round, up to 10. Three of an upload count as one.
 _RETRY_URL_TIMEOUT_SECONDS = 1.5  # After a wait of the retry budget. TCP repeats a dropped SYN until then.
 _STALL_TIMEOUT_SECONDS = 10.0
-_GRACE_SECONDS = 4.0  # A gateway holds a sync for up to 5 s while it renews its lease.
+_GRACE_SECONDS = 9.0  # A gateway holds a sync for up to 5 s while it renews its lease, and may also stall.
 _MAX_BRIEF_REFUSAL_SECONDS = 2.0
 _MIN_SHED_SECONDS = 0.9  # A gateway holds a connection for 1 s before it sheds it.
 _ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batching and replication.
@@ -173,6 +181,7 @@ class _RetryBudget:
     wait_count: int = 0  # Of long waits so far.
     backoff_offset: int = 0  # The `failure_count` from which the backoff grows.
     was_shed: bool = False
+    resume_time: float = math.inf  # The end of the current wait, if the session ends.
 
 
 @dataclass(slots=True, eq=False)
@@ -273,7 +282,7 @@ class Scheduler:
 
     def start_session(self) -> None:
         self.is_in_session, self._has_session_sync = True, False
-        self._free_probe_count = _FREE_PROBE_COUNT
+        self._free_probe_count, self._syncs.budget.attempt_count = _FREE_PROBE_COUNT, _INITIAL_BUDGET_COUNT
         if self._syncs.state is State.WAITING:
             # A monotonic clock stops while a phone is suspended, and the calendar does not.
             previous_offset, self._clock_offset = self._clock_offset, self._get_clock_offset()
@@ -286,8 +295,10 @@ class Scheduler:
     def end_session(self) -> None:
         """Stop the sync timer, and start the quiet period that covers training."""
         self.is_in_session = False
-        if self._syncs.budget.wait_count > 1 and self.networks.get_status() is UdpStatus.WORKING:
+        self._syncs.due_time = min(self._syncs.due_time, self._syncs.budget.resume_time)
+        if self._syncs.budget.wait_count and self.networks.get_status() is UdpStatus.WORKING:
             self.networks.clear_status()  # Few sessions last until a probe.
+            self._free_probe_count = 0  # Until the next session, so that an upload does not probe.
         self.quiet_until = self._get_time_after(self._quiet_seconds)
 
     def request(self, request_type: RequestType) -> None:
@@ -475,6 +486,7 @@ class Scheduler:
     ) -> Attempt:
         """An upload or a scrolling device's sync may check the retry URL. No shopper waits for either."""
         is_upload = schedule.request_type is RequestType.UPLOAD
+        schedule.budget.resume_time = math.inf
         if not schedule.failure_count:
             schedule.first_round_time = self._clock.get_monotonic_time()
         is_check = (
@@ -515,13 +527,14 @@ class Scheduler:
             self.networks.clear_status()
         if self._is_needed(schedule):
             was_late, last.is_late = last.is_late, True
-            if last.is_first and (
+            is_early_retry = last.is_first and (
                 was_late
                 or last.uses_retry_url
                 or last.has_old_list
                 or not schedule.open_attempts
                 or (is_sync and self._may_retry_early)
-            ):
+            )
+            if is_early_retry or (is_sync and last.route is Route.DATAGRAM and self._has_third_datagram()):
                 self._may_retry_early &= not is_sync
                 schedule.gateway_index += 1
                 route = self._select_route(schedule, has_ticket)
@@ -530,11 +543,13 @@ class Scheduler:
                 # It leaves a silent gateway as soon as a datagram's round would.
                 schedule.late_time = self._get_time_after(_DATAGRAM_TIMEOUT_SECONDS)
             is_free = self._free_probe_count > 0 and self.networks.get_status() is not UdpStatus.WORKING
-            is_postponed = schedule.budget.wait_count % _PROBE_WAIT_INTERVAL > 0
+            wait_count = schedule.budget.wait_count
+            is_postponed = 0 < wait_count < _PROBE_WAIT_COUNT and not (
+                wait_count == _RETRY_URL_PROBE_WAIT_COUNT and self._is_retry_url_usable(last.gateway_index)
+            )
             is_due = is_sync and self._probe_time <= due_time and not is_postponed
             if last.route is Route.DATAGRAM and (is_free or is_due):
                 self._free_probe_count -= 1
-                schedule.budget.attempt_count += is_free and self._free_probe_count > 0  # For the second.
                 self._probe_time = self._draw_probe_time()
                 return self._start_attempt(schedule, Route.PROBE, due_time, has_slate)
         if not schedule.open_attempts:
@@ -553,7 +568,8 @@ class Scheduler:
             start_time=self._clock.get_monotonic_time(),
             failover=schedule.failover,
         )
-        if route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate):
+        is_early_probe = route is Route.PROBE and schedule.budget.wait_count == _RETRY_URL_PROBE_WAIT_COUNT
+        if is_early_probe or (route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate)):
             self._select_url(attempt)
         schedule.budget.attempt_count -= route is not Route.PROBE
         schedule.state = State.SENT
@@ -567,10 +583,13 @@ class Scheduler:
             self._probe_time = self._draw_probe_time()
         return attempt
 
-    def _select_url(self, attempt: Attempt) -> None:
+    def _is_retry_url_usable(self, gateway_index: int) -> bool:
         """An overloaded retry port is silent, so a quick failure means that something else rejects it."""
         is_verified = self.networks.record.is_retry_url_verified or self._is_retry_url_in_doubt
-        if is_verified and not self._is_retry_url_rejected and self._has_retry_url(attempt.gateway_index):
+        return is_verified and not self._is_retry_url_rejected and self._has_retry_url(gateway_index)
+
+    def _select_url(self, attempt: Attempt) -> None:
+        if self._is_retry_url_usable(attempt.gateway_index):
             attempt.uses_retry_url = self._is_retry_url_in_doubt = True
             self.networks.set_retry_url_verified(False)
         self._is_retry_url_rejected = False
@@ -618,7 +637,16 @@ class Scheduler:
     def _is_budget_spent(self) -> bool:
         syncs = self._syncs
         is_limited = self._has_slate and not (self._has_session_sync or syncs.failover_end_index)
-        return is_limited and self.is_in_session and syncs.budget.attempt_count <= 0
+        has_silent_connection = not (syncs.budget.was_shed or syncs.budget.wait_count) and any(
+            each.route is not Route.DATAGRAM and not each.uses_retry_url for each in syncs.open_attempts
+        )
+        attempt_count = syncs.budget.attempt_count + has_silent_connection * _SILENT_CONNECTION_BUDGET_COUNT
+        return is_limited and self.is_in_session and attempt_count <= 0
+
+    def _has_third_datagram(self) -> bool:
+        budget = self._syncs.budget
+        is_just_spent = self._is_budget_spent() and not (budget.attempt_count or budget.wait_count)
+        return is_just_spent and self.networks.is_answer_old()
 
     def _fail_round(self, schedule: _Schedule) -> None:
         if schedule is self._syncs and self._is_budget_spent():
@@ -646,9 +674,12 @@ class Scheduler:
             _FIRST_BUDGET_WAIT_SECONDS * 2 ** min(budget.wait_count, 16), _MAX_BUDGET_WAIT_SECONDS
         )
         if budget.was_shed:
-            max_seconds = _MAX_BUDGET_WAIT_SECONDS
+            is_in_doubt = self._is_retry_url_in_doubt and budget.wait_count == 1
+            max_seconds = _FIRST_BUDGET_WAIT_SECONDS if is_in_doubt else _MAX_BUDGET_WAIT_SECONDS
+        now = self._clock.get_monotonic_time()
         seconds = self._random.uniform(_MIN_BUDGET_WAIT_SECONDS, max_seconds)
-        schedule.due_time = max(schedule.due_time, self._clock.get_monotonic_time() + seconds)
+        budget.resume_time = max(schedule.due_time, now + _MIN_BUDGET_WAIT_SECONDS)
+        schedule.due_time = max(schedule.due_time, now + seconds)
         budget.wait_count += 1
         budget.attempt_count, budget.backoff_offset = 1, schedule.failure_count + 1
 

@@ -19,7 +19,9 @@ const MAX_RESTART_ROUND_COUNT = 8; // In later rounds, no refusal restarts the b
 const RESTARTED_ROUND_COUNT = 3; // That many rounds after a brief refusal have the initial backoff.
 const INITIAL_BUDGET_COUNT = 2; // The first attempt and its early retry.
 const REFILLED_BUDGET_COUNT = 8;
-const PROBE_WAIT_INTERVAL = 5; // Waits of the retry budget between two probes. They outlast a surge's backlog.
+const SILENT_CONNECTION_BUDGET_COUNT = 2; // Further attempts, because an overloaded gateway resets a connection.
+const PROBE_WAIT_COUNT = 4; // Waits of the retry budget before a probe at the main URL. They outlast a backlog.
+const RETRY_URL_PROBE_WAIT_COUNT = 2;
 const FREE_PROBE_COUNT = 2;
 const MIN_FAILOVER_ATTEMPT_COUNT = 3; // One URL may lead to several nodes.
 const EXTRA_FAILOVER_ATTEMPT_COUNT = 12;
@@ -40,7 +42,7 @@ const DATAGRAM_TIMEOUT_SECONDS = 1;
 const HTTPS_TIMEOUT_SECONDS = 3; // Times the number of the round, up to 10. Three of an upload count as one.
 const RETRY_URL_TIMEOUT_SECONDS = 1.5; // After a wait of the retry budget. TCP repeats a dropped SYN until then.
 const STALL_TIMEOUT_SECONDS = 10;
-const GRACE_SECONDS = 4; // A gateway holds a sync for up to 5 s while it renews its lease.
+const GRACE_SECONDS = 9; // A gateway holds a sync for up to 5 s while it renews its lease, and may also stall.
 const MIN_BUDGET_WAIT_SECONDS = 30;
 const FIRST_BUDGET_WAIT_SECONDS = 90;
 const MAX_BUDGET_WAIT_SECONDS = 240;
@@ -109,6 +111,7 @@ class Schedule {
   waitCount = 0; // Of long waits so far.
   backoffOffset = 0; // The `failureCount` from which the backoff grows.
   wasShed = false;
+  resumeTime = Infinity; // The end of the current wait, if the session ends.
 
   constructor(readonly requestType: RequestType) {}
 
@@ -132,7 +135,7 @@ class Schedule {
 
   clearFailures(): void {
     this.failureCount = this.waitCount = this.backoffOffset = 0;
-    [this.budgetCount, this.wasShed] = [INITIAL_BUDGET_COUNT, false];
+    [this.budgetCount, this.wasShed, this.resumeTime] = [INITIAL_BUDGET_COUNT, false, Infinity];
   }
 
   endRound(): void {
@@ -200,6 +203,7 @@ export class Scheduler {
   startSession(): void {
     const { syncs, clockOffset: previousOffset } = this;
     [this.isInSession, this.hasSessionSync, this.freeProbeCount] = [true, false, FREE_PROBE_COUNT];
+    syncs.budgetCount = INITIAL_BUDGET_COUNT;
     if (syncs.state !== "waiting") return;
     // A monotonic clock stops while a phone is suspended, and the calendar does not.
     this.clockOffset = this.getClockOffset();
@@ -213,8 +217,11 @@ export class Scheduler {
   /** Stop the sync timer, and start the quiet period that covers training. */
   endSession(): void {
     this.isInSession = false;
-    // Few sessions last until a probe.
-    if (this.syncs.waitCount > 1 && this.networks.getStatus() === "working") this.networks.clearStatus();
+    this.syncs.dueTime = Math.min(this.syncs.dueTime, this.syncs.resumeTime);
+    if (this.syncs.waitCount && this.networks.getStatus() === "working") {
+      this.networks.clearStatus(); // Few sessions last until a probe.
+      this.freeProbeCount = 0; // Until the next session, so that an upload does not probe.
+    }
     this.quietUntil = Math.max(this.quietUntil, this.getTimeAfter(this.quietSeconds));
   }
 
@@ -419,6 +426,7 @@ export class Scheduler {
   /** An upload or a scrolling device's sync may check the retry URL. No shopper waits for either. */
   private startRound(schedule: Schedule, input: PollInput): Attempt {
     const isUpload = schedule.requestType === "upload";
+    schedule.resumeTime = Infinity;
     if (!schedule.failureCount) schedule.firstRoundTime = this.getTimeAfter(0);
     const isCheck =
       (isUpload || this.getKind(schedule, input) === RequestKind.refreshSync) &&
@@ -457,14 +465,14 @@ export class Scheduler {
     if (this.isNeeded(schedule)) {
       const wasLate = last.isLate;
       last.isLate = true;
-      if (
+      const isEarlyRetry =
         isFirst(last) &&
         (wasLate ||
           last.usesRetryUrl ||
           last.hasOldList ||
           openAttempts.length === 0 ||
-          (isSync && this.mayRetryEarly))
-      ) {
+          (isSync && this.mayRetryEarly));
+      if (isEarlyRetry || (isSync && last.route === "datagram" && this.hasThirdDatagram())) {
         if (isSync) this.mayRetryEarly = false;
         schedule.gatewayIndex++;
         return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
@@ -473,9 +481,12 @@ export class Scheduler {
       if (isFirst(last) && isSync && last.route === "https")
         schedule.lateTime = this.getTimeAfter(DATAGRAM_TIMEOUT_SECONDS);
       const isFree = this.freeProbeCount > 0 && this.networks.getStatus() !== "working";
-      const isPostponed = schedule.waitCount % PROBE_WAIT_INTERVAL > 0;
+      const isPostponed =
+        schedule.waitCount &&
+        schedule.waitCount < PROBE_WAIT_COUNT &&
+        !(schedule.waitCount === RETRY_URL_PROBE_WAIT_COUNT && this.isRetryUrlUsable(last.gatewayIndex));
       if (last.route === "datagram" && (isFree || (isSync && this.probeTime <= dueTime && !isPostponed))) {
-        if (--this.freeProbeCount > 0 && isFree) schedule.budgetCount++; // For the second.
+        this.freeProbeCount--;
         this.probeTime = this.drawProbeTime();
         return this.startAttempt(schedule, "probe", input);
       }
@@ -488,6 +499,7 @@ export class Scheduler {
     const { requestType, gatewayIndex, failureCount, failover, lastAttempt } = schedule;
     const [kind, startTime] = [this.getKind(schedule, input), this.getTimeAfter(0)];
     const index = lastAttempt ? lastAttempt.index + 1 : 0;
+    const isEarlyProbe = route === "probe" && schedule.waitCount === RETRY_URL_PROBE_WAIT_COUNT;
     const position = { gatewayIndex, failureCount, index };
     const attempt = {
       requestType,
@@ -497,7 +509,8 @@ export class Scheduler {
       startTime,
       failover,
       usesRetryUrl:
-        route !== "datagram" && this.isBacklog(schedule, input) && this.selectRetryUrl(gatewayIndex),
+        (isEarlyProbe || (route !== "datagram" && this.isBacklog(schedule, input))) &&
+        this.selectRetryUrl(gatewayIndex),
       retransmissionCount: 0,
       timeoutCount: 0,
     };
@@ -514,13 +527,14 @@ export class Scheduler {
   }
 
   /** An overloaded retry port is silent, so a quick failure means that something else rejects it. */
+  private isRetryUrlUsable(gatewayIndex: number): boolean {
+    const isVerified = this.networks.record.isRetryUrlVerified || this.isRetryUrlInDoubt;
+    return isVerified && !this.isRetryUrlRejected && this.hasRetryUrl(gatewayIndex);
+  }
+
   private selectRetryUrl(gatewayIndex: number): boolean {
-    const { record } = this.networks;
-    const isSelected =
-      (record.isRetryUrlVerified || this.isRetryUrlInDoubt) &&
-      !this.isRetryUrlRejected &&
-      this.hasRetryUrl(gatewayIndex);
-    if (isSelected) [record.isRetryUrlVerified, this.isRetryUrlInDoubt] = [false, true];
+    const isSelected = this.isRetryUrlUsable(gatewayIndex);
+    if (isSelected) [this.networks.record.isRetryUrlVerified, this.isRetryUrlInDoubt] = [false, true];
     this.isRetryUrlRejected = false;
     return isSelected;
   }
@@ -558,7 +572,16 @@ export class Scheduler {
 
   private isBudgetSpent(): boolean {
     const isLimited = this.hasSlate && !(this.hasSessionSync || this.syncs.failoverEndIndex);
-    return isLimited && this.isInSession && this.syncs.budgetCount <= 0;
+    const hasSilentConnection =
+      !(this.syncs.wasShed || this.syncs.waitCount) &&
+      this.syncs.openAttempts.some((each) => each.route !== "datagram" && !each.usesRetryUrl);
+    const budgetCount = this.syncs.budgetCount + (hasSilentConnection ? SILENT_CONNECTION_BUDGET_COUNT : 0);
+    return isLimited && this.isInSession && budgetCount <= 0;
+  }
+
+  private hasThirdDatagram(): boolean {
+    const isJustSpent = this.isBudgetSpent() && !(this.syncs.budgetCount || this.syncs.waitCount);
+    return isJustSpent && this.networks.isAnswerOld();
   }
 
   private failRound(schedule: Schedule): void {
@@ -581,10 +604,14 @@ export class Scheduler {
   }
 
   private startBudgetWait(schedule: Schedule): void {
+    const isInDoubt = this.isRetryUrlInDoubt && schedule.waitCount === 1;
     const maxSeconds = schedule.wasShed
-      ? MAX_BUDGET_WAIT_SECONDS
+      ? isInDoubt
+        ? FIRST_BUDGET_WAIT_SECONDS
+        : MAX_BUDGET_WAIT_SECONDS
       : Math.min(FIRST_BUDGET_WAIT_SECONDS * 2 ** schedule.waitCount, MAX_BUDGET_WAIT_SECONDS);
     const seconds = this.drawBetween(MIN_BUDGET_WAIT_SECONDS, maxSeconds);
+    schedule.resumeTime = Math.max(schedule.dueTime, this.getTimeAfter(MIN_BUDGET_WAIT_SECONDS));
     schedule.dueTime = Math.max(schedule.dueTime, this.getTimeAfter(seconds));
     schedule.waitCount++;
     [schedule.budgetCount, schedule.backoffOffset] = [1, schedule.failureCount + 1];

@@ -30,7 +30,7 @@ RING_LENGTH = 4096
 _UPLOAD, _DELAYED_SYNC = int(RequestKind.UPLOAD), int(RequestKind.DELAYED_SYNC)
 _OPENING_SYNC = int(RequestKind.OPENING_SYNC)
 _KIND_COUNT = len(RequestKind)
-# Its device accepts an answer for 5 s, and then retries only after 30 s or more. See journal/retry-budget.md.
+# Its device accepts an answer for 10 s, and then waits for 30 s or more. See journal/retry-budget.md.
 _OPENING_EXPIRY_SECONDS = 4.0
 
 PACKET = define_record("length", arrival_time="f8", route=ROUTE)
