@@ -58,6 +58,6 @@ The lapses under CPU starvation that the lease's entry left open fit the first t
 - **The core.** A store node's other processes take 13% to 16% here, half of it etcd. On an idle host, a survivor's worker took 75% to 79% at 250,000 a core, which is 90% to 95% at 300,000. So that load needs a cheaper sync, whatever the stalls.
 - The node that takes over the catalog hashes its blobs and plans all libraries, and loses an eighth of its core to that for about 15 s.
 - **Workers can differ by a revision for up to 6 s**, until their next common adoption. On separate machines with 3,000,000 devices, all but two gateways refused 3% of their syncs with `retry_elsewhere` between two such times.
-  That fits two gateways that were ahead, but was not traced. A refusal of a later revision could start the adoption of that revision.
+  A worker [now catches up](bug-gateway-behind-device.md) with such a device.
 - A removal that arrives with a new plan still takes about as long as the lease allows.
 - A whole row's change, such as a promoted item's title, still discards that item's frames.

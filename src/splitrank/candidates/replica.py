@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from prometheus_client import Gauge
 
+from splitrank.candidates.catch_up import CatalogCatchUp
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState, PreparedRevision
 from splitrank.candidates.ordered_items import OrderIndex
@@ -93,6 +94,7 @@ class CatalogReplica(KeyFollower):
         # A head with a withdrawal is adopted at once, because the key's own read may await a lost node.
         self._offered_head: CatalogHead | None = None
         self._has_offered_head, self._adoption_lock = asyncio.Event(), asyncio.Lock()
+        self.catch_up = CatalogCatchUp(self._adopt_head, self._adoption_lock)
         self._small_blobs = SmallBlobCache(store)
         self._builder = RevisionBuilder(self._small_blobs, cache_directory)
         self._announcements = AnnouncementFollower(store, node_name, self._load_announced_blob)
@@ -111,6 +113,7 @@ class CatalogReplica(KeyFollower):
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_withdrawals())
             group.create_task(self._adopt_offered_heads())
+            group.create_task(self.catch_up.run())
             group.create_task(self._expire_offers())
             group.create_task(self._announcements.run())
             await super().run()
@@ -150,6 +153,8 @@ class CatalogReplica(KeyFollower):
         value, start_time = await self._poll_value(HEAD_KEY)
         head = decode_head(value) if value else None
         self.last_read = HeadRead(head.withdrawal_revision if head else 0, start_time)
+        if head:
+            self.catch_up.record_poll(head)
         self._offer_head(head)
         self._update_urgency()
 
@@ -210,7 +215,7 @@ class CatalogReplica(KeyFollower):
         for index in self._indexes.values() if self._has_head else ():
             index.confirmed_at = self.confirmed_at
         if self._next_adoption_time > get_monotonic_time():
-            # All workers read at the same times, because each refuses a device that has a later revision.
+            # All workers read at the same times, so that few devices meet one that is behind them.
             await wait_for_event(self._has_pending_withdrawal, -get_unix_time() % self._adoption_interval)
 
     async def _wait_until_withdrawal(self, call: asyncio.Future[Any]) -> bool:
@@ -232,6 +237,7 @@ class CatalogReplica(KeyFollower):
         NumPy has released the GIL. See journal/stalls.md.
         """
         loop = asyncio.get_running_loop()
+        is_urgent = is_urgent or (is_small and self.catch_up.is_requested)
         if not (is_urgent or self._has_pending_withdrawal.is_set()):
             call = loop.run_in_executor(None, list, create_iterator())
             if await self._wait_until_withdrawal(call):
@@ -332,6 +338,7 @@ class CatalogReplica(KeyFollower):
         self._committed_view = view
         self.revision, self.newest_space = head.revision, head.feature_spaces[0]
         self.head = head
+        self.catch_up.record_adoption(head)
         self._small_blobs.keep_blobs(head.index)
         self._update_urgency()
         for feature_space in new_indexes:
