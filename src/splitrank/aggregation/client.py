@@ -27,7 +27,7 @@ from splitrank.runtime.secrets import SecretFiles, read_secret
 
 _MAX_QUEUED_BYTES = 2 * MAX_TABLE_BYTES  # For each shard: about 6,000 codebook uploads.
 _UPLOAD_TIMEOUT_SECONDS = 3.0  # No attempt starts later than this after an upload was queued.
-_RETRY_DELAY_SECONDS = 0.1
+_RETRY_DELAY_SECONDS = 0.1  # From the start of the failed attempt.
 _RETRY_AFTER_MS = 1000
 _BUSY_RETRY_AFTER_MS = 5000
 # Failures for this long, with no success or longer gap between them, are an outage. A device hedges an upload
@@ -174,11 +174,12 @@ class _ShardSender:
             self._fill_batch()
             rows = b"".join([upload.row for upload in self._batch])
             table = UploadTable(rows, [upload.payload for upload in self._batch])
+            retry_time = get_monotonic_time() + _RETRY_DELAY_SECONDS
             reply = await self._route.send_uploads(table)
             if reply.error:
                 self._record_failure()
                 self._expire_uploads(max(_BUSY_RETRY_AFTER_MS * reply.is_busy, self._get_retry_after_ms()))
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                await asyncio.sleep(retry_time - get_monotonic_time())
             else:
                 self._last_failure_time, self._failure_seconds = -math.inf, 0.0
                 self._resolve_batch(reply, resent_count)

@@ -2,9 +2,10 @@
 
 Each shard has two warm aggregators on consecutive nodes. Two that append at once slow each other down, so a
 gateway stays with one that is busy, or late while its node sends heartbeats. It moves to the other after a
-timeout or two missed heartbeats; after repeated errors or a stall of the disk, only once the other reports
-that it is ready. If neither is reachable, the next node loads the shard on demand. The gateway returns to the
-preferred aggregator once a probe finds it ready. See journal/upload-overload.md.
+timeout or two missed heartbeats, or if the machine of a late one answers no TCP handshake; after repeated
+errors or a stall of the disk, only once the other reports that it is ready. If neither is reachable, the next
+node loads the shard on demand. The gateway returns to the preferred aggregator once a probe finds it ready.
+See journal/upload-overload.md.
 """
 
 import asyncio
@@ -27,15 +28,42 @@ from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
+from splitrank.runtime.events import discard_future
 
 logger = logging.getLogger(__name__)
 
 MAX_LIVE_SILENCE_SECONDS = 5.0  # After this, the aggregator of a live node is hung or cut off.
 _SILENCE_TIMEOUT_SECONDS = REPLY_DEADLINE_SECONDS + 0.5  # If its node's heartbeat is late too.
 _HEARTBEAT_CHECK_INTERVAL_SECONDS = 0.1
+_MIN_LATE_SECONDS = 0.4  # A reply is late after this, and the check of its machine takes as long again.
+_HANDSHAKE_COUNT = 3
 _PROBE_INTERVAL_SECONDS = 3.0
 _MIN_COLD_FAILOVER_SECONDS = 20.0  # Of consecutive timeouts on a live node.
 _MIN_FAILOVER_ERROR_COUNT = 2  # A slow store causes single errors.
+
+
+async def _open_and_close_connection(address: tuple[str, int]) -> None:
+    (await asyncio.open_connection(*address))[1].transport.abort()
+
+
+async def _is_machine_silent(address: tuple[str, int], timeout_seconds: float) -> bool:
+    """A kernel answers a handshake however busy the aggregator is, and unlike a heartbeat needs no leader.
+
+    There are several attempts, because one may be lost, or time out during a stall of this process.
+    """
+    attempts = []
+    try:
+        for _ in range(_HANDSHAKE_COUNT):
+            attempts.append(asyncio.create_task(_open_and_close_connection(address)))
+            finished_attempts, _ = await asyncio.wait(
+                attempts, timeout=timeout_seconds / _HANDSHAKE_COUNT, return_when=asyncio.FIRST_COMPLETED
+            )
+            if finished_attempts:
+                return False
+        return True
+    finally:
+        for attempt in attempts:
+            discard_future(attempt)
 
 
 class _Connection:
@@ -49,18 +77,29 @@ class _Connection:
         self._membership = membership
         self._loop = asyncio.get_running_loop()
         self._channel = Channel(lambda: connector.open_streams(node))
+        self._late_seconds = _MIN_LATE_SECONDS  # It follows the last reply, so that a slow link is no loss.
 
     async def exchange_messages(self, request: AppendRequest) -> AppendReply:
-        timer: asyncio.TimerHandle
+        start_time = get_monotonic_time()
+        is_checked = 2 * self._late_seconds < _SILENCE_TIMEOUT_SECONDS
+        address = self._channel.get_peer_address() if is_checked else None
+        monitor: asyncio.Task[None] | None = None
 
-        def expire_unless_alive() -> None:
-            nonlocal timer
-            if not self._membership.is_suspected(self.node.name):
-                timer = self._loop.call_later(_HEARTBEAT_CHECK_INTERVAL_SECONDS, expire_unless_alive)
-            elif not timeout.expired():
+        async def expire_once_lost() -> None:
+            if not (address and await _is_machine_silent(address, self._late_seconds)):
+                await asyncio.sleep(start_time + _SILENCE_TIMEOUT_SECONDS - get_monotonic_time())
+                while not self._membership.is_suspected(self.node.name):
+                    await asyncio.sleep(_HEARTBEAT_CHECK_INTERVAL_SECONDS)
+            if not timeout.expired():
                 timeout.reschedule(0)
 
-        timer = self._loop.call_later(_SILENCE_TIMEOUT_SECONDS, expire_unless_alive)
+        def start_monitor() -> None:
+            nonlocal monitor
+            monitor = self._loop.create_task(expire_once_lost())
+
+        timer = self._loop.call_later(
+            self._late_seconds if address else _SILENCE_TIMEOUT_SECONDS, start_monitor
+        )
         try:
             async with asyncio.timeout(MAX_LIVE_SILENCE_SECONDS) as timeout:
                 reply = await self._channel.exchange_messages(request)
@@ -69,6 +108,9 @@ class _Connection:
             return describe_failure(error)
         finally:
             timer.cancel()
+            if monitor:
+                monitor.cancel()
+        self._late_seconds = max(2 * (get_monotonic_time() - start_time), _MIN_LATE_SECONDS)
         self.set_reachable(True)
         return reply
 

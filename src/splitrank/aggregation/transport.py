@@ -170,6 +170,11 @@ class Channel:
         self._open_streams = open_streams
         self._streams: _Streams | None = None
 
+    def get_peer_address(self) -> tuple[str, int] | None:
+        """Return the IP address and port of the open connection, if there is one."""
+        address = self._streams and self._streams[1].get_extra_info("peername")
+        return (address[0], address[1]) if address else None
+
     async def exchange_messages(self, request: AppendRequest) -> AppendReply:
         """A cancellation closes the connection, as does any of CONNECTION_ERRORS."""
         if self._streams is not None and (self._streams[0].at_eof() or self._streams[1].is_closing()):
