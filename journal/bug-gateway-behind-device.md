@@ -1,12 +1,12 @@
 # Most gateways refused 3% of their syncs for five seconds
 
-**Found by** a run with 3,000,000 devices on separate machines. Twice in 200 s, up to 1,600 syncs a second got `retry_elsewhere`.
+**Found by** two runs with 3,000,000 devices on separate machines. Twice in each, up to 1,900 syncs a second got `retry_elsewhere`.
 
 **Cause.** Each worker reads the catalog's head by itself at each multiple of 6 s, so a commit between two workers' reads leaves them on different revisions until the next.
 A device with hidden blocks syncs again after 1 s, which 4,600 a second did during the refill. If its list then starts with another gateway, that one refuses it, and so do the next.
 
-The nodes' counters show the pattern, but no revisions were recorded, so the commit's time is inferred. The refusals began about 1.8 s after a multiple of 6 s, which is an adoption and that 1 s.
-They ended with the next adoption, both times. In the first case, two gateways refused nothing. Every node had the same model version.
+The nodes' counters show the pattern, but no revisions were recorded, so the commit's time is inferred. The refusals began about 2 s after a multiple of 6 s, which is an adoption and that 1 s.
+They ended with the next adoption, all four times. In two cases, some gateways refused nothing. In the one that was checked, every node had the same model version.
 
 **Wrong guess.** That the fall of `gateway_sync_lags_total{lag="2"}` belonged to it. That had fallen linearly since the release 75 s before, and reached zero then.
 
