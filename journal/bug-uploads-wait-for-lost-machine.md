@@ -41,5 +41,5 @@ In the one traced run with 2.28 s, a surviving aggregator committed through the 
 About 440 are the servers'. A worker that is 30% busy sends a shard's uploads only every 0.6 s, which is 300 ms on average. The node merges its workers' batches for 30 ms, and an append took 30 to 70 ms, after the aggregator has waited for the other nodes.
 After the loss, a device with an old list first waits about 0.26 s for a lost gateway, which fits the p99 of 1,100 ms instead of 840.
 
-No part of that can be shortened without more appends, so the default stays. By calculation, `aggregation.small_batch_delay_seconds = 0.3` takes 150 ms from the median and 300 from the p99.
-It doubles the appends and the nodes' requests, and saves some of the attempts that devices repeat, which were a fifth of all. That was not measured.
+No part of that can be shortened without more appends, so the default stays. In one run each, `aggregation.small_batch_delay_seconds = 0.3` on the gateway nodes gave a median of 340 ms instead of 500,
+a p99 in calm seconds of 690 instead of 930, and 13,000 attempts a second instead of 13,500. By calculation it doubles the appends, whose cost on store nodes of one core was not measured.

@@ -43,7 +43,8 @@ _MIN_FAILOVER_ERROR_COUNT = 2  # A slow store causes single errors.
 
 
 async def _open_and_close_connection(address: tuple[str, int]) -> None:
-    (await asyncio.open_connection(*address))[1].transport.abort()
+    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, *address)
+    transport.close()
 
 
 async def _is_machine_silent(address: tuple[str, int], timeout_seconds: float) -> bool:
