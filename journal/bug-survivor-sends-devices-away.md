@@ -7,5 +7,6 @@
   A gateway node whose own heartbeats were late also listed itself twice, and no longer does.
 - **A wrong guess.** Later sessions waited 72 to 77 s, against 11 to 15 s before the speed changes, and this fix left that at 75 s. Once the survivor's catalog is 30 s old, a device tries it last,
   and after two silent attempts the [retry budget](retry-budget.md) waits. A shorter list would hide current gateways from the devices of an isolated node, so only the SDKs can change this.
+  It is open: after [the budget's review](review-retry-budget.md), the sessions waited 85 s. `test_recent_device_reaches_the_third_gateway_within_5_s` is the expected failure for its cause.
 - **Cost.** In an outage of the store, the early retries of the devices that a store node has answered go to it.
 - **Tests.** `test_store_node_that_cannot_read_the_heartbeats_is_second_in_its_lists` and `test_node_whose_own_heartbeats_are_late_does_not_follow_itself`.

@@ -12,7 +12,7 @@ An independent review read each change of the server since 35e79eca, and tested 
 
 | Change | Test | Result |
 |---|---|---|
-| Frames of promoted items, adoption of revisions | Two real nodes, with new and returning devices of this release and of 0.5.0 in three regions. 246 changes of offers, titles and regions, recalls, removals, kills, a compaction and a re-encoding | All 393,600 tiles matched the catalog, and no promoted item was missing |
+| Frames of promoted items, adoption of revisions | Two real nodes, with new and returning devices of this release and of 0.5.0 in three regions. In three runs, 551 changes of offers, titles and regions, recalls, removals, kills, compactions and re-encodings | All 881,600 tiles matched the catalog, and no promoted item was missing |
 | Steps after a change of a plan | In one process, libraries that skip revisions and compactions, against freshly read ones. 16 seeds, with 787 such steps | Equal availability and cached rows |
 | The same | `test_convergence.py` with 30 seeds | Passed |
 | Both speed-ups of the repair | 200 repairs and plannings of up to 9,000 items, with the source of 35e79eca and today's | Equal bytes. `test_repair_reads.py` keeps the comparison with the plain reads |
@@ -26,7 +26,8 @@ An independent review read each change of the server since 35e79eca, and tested 
 - The entry points' reference counts and error paths, which `test_loading.py` also checks.
 - The timers' phases, the threads' priorities and the collector's thresholds. A full collection still follows 5,000,000 allocations.
 - Uploads over HTTPS without a task. A closed connection cancels nothing, as before.
-- The switch of the feature space has no change in the server's source.
+- The catch-up with a device's later revision, which the last run of two nodes included, and the check of an aggregator's machine.
+- The switch of the feature space has no change of its own in the server's source.
 
 ## Leads
 
