@@ -53,3 +53,48 @@ The event loop's busiest second was not the switch, with 670 ms, but the adoptio
 
 **What stands in the way** is the size of the vectors, of which a device needs 131 KB, and the limit of ten datagrams, which causes the further syncs.
 The first response also repeats the rules, even if the device has their digest. Omitting them would save 7% of it, and was not tried with the released SDKs.
+
+## Two stalls on all nodes at once
+
+**Problem.** With 3,000,000 devices on gateway nodes of three cores and two workers, the capacity verdict lost its worst window to two stalls of 1 to 2 s, in the same seconds on most nodes. **They are not fixed.**
+One came when the workers adopted the re-encoded catalog. The other came 1 to 3 s after the compaction that follows a re-encoding, and shed few datagrams in one of two runs.
+
+| A gateway node in the second run: the mean of 14 nodes | Before | The adoption, 2 s | After the compaction, 2 s |
+|---|--:|--:|--:|
+| The workers' CPU time, in cores | 0.89 | 1.37 | 1.19 |
+| Their wait for a core | 0.38 | 0.71 | 0.74 |
+| Their threads' wait for a core | 0.01 | 0.41 | 0.48 |
+| Datagrams shed, in these and the next two seconds | 0 | 2,800 | 2,900 |
+
+So the two workers ran or waited for a core for 1.3 of their 2 s in each second before, and for about all of it in the stalls, although over half a core stayed idle. Little extra work makes a backlog there.
+
+**Method.** `benchmarks.fleet local --nodes 1 capacity` with one worker at 200,000 devices, or two at 300,000 to 320,000, and a spare core for their threads. The host was shared, with a load average of about 40.
+Temporary wrappers recorded the wall and CPU time of rounds, fragments and threads' calls twice a second. The event loops were 56% to 67% busy.
+
+**What a worker does then.** A new feature space starts a new checkpoint, and so does a compaction. All packs are then encoded again, and each of the two queues may first spend a burst of 0.25 s of CPU time.
+
+| The first second after the adoption, in one run | CPU time in ms |
+|---|--:|
+| Packs, in a thread that competes for the GIL | 350 |
+| Preparing the revision, in a thread, just before | 140 |
+| Shadow traffic, on the event loop | 130 |
+| The served space's blocks and variants, on the event loop | 120 and 55 |
+
+Rounds waited for 220 ms of that second. In three of the unchanged runs, a second burst of 270 to 400 ms of packs followed 13 to 20 s later.
+
+**Options.** Each figure is the range over the workers of three unchanged runs, and of four runs with [the patch](../benchmarks/alternatives/paced_packs.patch). Three of those four also had the second option below.
+
+| | Unchanged | No burst of packs while the worker is over 30% busy |
+|---|--:|--:|
+| Packs' CPU time in the busiest of the first seconds, ms | 270 to 350 | 90 to 140 |
+| Rounds' wall time minus their CPU time, in the first 1.5 s, ms | 80 to 200 | 40 to 90 |
+| The longest queueing delay in the first 6 s, ms | 70 to 430 | 120 to 480 |
+| The worst 10 s of each run: p99 in ms | 150, 260, 600 | 150, 210, 440, 680 |
+
+- **The patch** removes the burst, but no gain in latency was shown, so it is not in the product. By calculation, it also delays a busy worker's packs by up to 2.5 s.
+  This host could not decide it: the burst alone caused no delay of over 90 ms here, while rounds also waited 150 ms in half a second in which no thread ran. The generator lagged by over 300 ms in the two worst runs.
+  It needs a run on separate machines, where the workers have less slack.
+- **No shadow traffic in a round with a backlog** did not lower its CPU time, because such rounds were rare here. It would also leave more to the release, which had several of the longest delays: blocks, variants and logs of details were still missing then.
+- **Adopting at different times** on different workers was not built. Each refuses a device with a later revision, or catches up with it.
+
+**Wrong guess.** That a re-encoding rewrites the prior of every item. `finish_segment` already drops those that barely change.
