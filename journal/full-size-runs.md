@@ -31,3 +31,77 @@ The columns and limits are those of [the first table](where-the-time-goes.md#the
 
 The servers were busy for 28 cores, against [a limit](where-the-time-goes.md#the-limit) of 15 on these machines. The steady p99 is already 94 ms, because three gateways lost a third to a half of their time to their hosts.
 The leader's loss no longer stops the gateways. After the gateway's loss, uploads stay at 2.8 s to the end.
+
+## After the work on speed: 1eda78b4
+
+From here on, one gateway node that had lost half of its time to its host was replaced. Its successor often lost a third. All runs are listed, and **none lost or doubled an upload, or gave a wrong answer.**
+
+| Settings of the gateway nodes | Sync p50, p99, worst 10 s (ms) | Upload p50, p99 (ms) | Lag p99 (ms) | Checked uploads |
+|---|--:|--:|--:|--:|
+| As above | 13, **150, 970** | 500, 2,000 | 9.0 | 3,298,118 |
+| `gateway.niceness = 0` and `aggregation.small_batch_delay_seconds = 0.3` | 13, **180, 1,300** | 340, 2,500 | 6.1 | 3,303,830 |
+
+This is the first of them. One generator lost half of its time during the switch and the first loss.
+
+| Phase | Limit | Half, 90%, last | Sync p50, p99 (ms) | Upload p50, p99 (ms) | User | Kernel | Steal | Idle | Runnable | Worker µs a sync | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Steady | | | 11, 72 | 540, 2,200 | 26 | 30 | 8 | 36 | 14 | 214 | |
+| Spread | 10 | 45, 45, 45 | 11, 85 | 490, 2,000 | 25 | 29 | 9 | 37 | 12 | 216 | All wait for the one re-encoding |
+| Switch | 0.4 | 2, 4, 7 | 18, 360 | 560, 2,800 | 36 | 33 | 6 | 24 | 19 | 253 | A store node, with almost no devices |
+| Loss of a gateway | 0.05 | 12, 47, 47 | 14, 430 | 490, 2,500 | 30 | 32 | 5 | 33 | 14 | 223 | Slow rounds, with 30% idle |
+| Loss of the leader | 1 | 2, 18, 60 | 13, 130 | 510, 2,500 | 29 | 32 | 5 | 33 | 13 | 220 | The same, with 26% |
+| Refill | 60 | | 13, 96 | 490, 990 | 29 | 32 | 6 | 32 | 14 | 217 | |
+
+**What stands in the way of 48 cores.** Two stalls of 1 to 2 s hit every node in the same second, at the adoption of the re-encoded catalog and about 10 s after the release ([space-switch.md](space-switch.md)).
+Nodes then shed thousands of datagrams while they have idle cores. Without those seconds, the p99 after a loss is still 85 to 130 ms: a tenth of the devices first wait for the lost node, and then meet machines with steal time.
+
+**Wrong guess.** The stalls coincide with runnable background threads, so I suspected a thread of low priority that holds the GIL. The second run had no priorities, and the same stalls.
+
+## Surges
+
+Two gateway nodes and the store nodes saturated at 22,000 syncs a second (`saturation --devices 300000 --rate 35000`). After a surge they served up to 27,000, so percentages of that are a fifth lower.
+The normal load was 420,000 devices, which the sizing guide allows, and 500,000 in the first row. The last column leaves out the first 10 s.
+
+| Commit | Surge | Goodput; worst 10 s | Attempts a sync | Scrolling p99; over UDP (s) | Steal before it | Lag p99 (ms) | p99 afterwards (ms) |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 86f88813 | 3 × 26,000 | 66%; 47% | 2.02 | 55; 33 | 22% | 4 | 240 to 1,300 |
+| 1eda78b4 | 3 × 22,000 | 100%; 90% | 1.94 | 4.2; 1.3 | 8% | 4 | 200 to 250 |
+| 1eda78b4 | The same, without the retry port | 81%; 73% | 1.99 | 42; 1.5 | 21% | 4 | 360 to 1,100 |
+| e4712d04 | 3 × 22,000 | 77%; 62% | 2.02 | 27; 2.7 | 11% | 3 to 16, by machine | 170 to 1,100 |
+| 1eda78b4 | 10 × 22,000 | 58%; 41% | 2.1 | Unanswered | 16% | **1,800** | Unanswered |
+
+- **No threefold surge collapses any more, and none meets every target.** The last commit has the [review's](review-retry-budget.md) third datagram. Single runs cannot separate its cost from the machines' steal time.
+- The scrolling devices that wait are those without UDP. They share the generators' 12 addresses, so they get no priority.
+- No run was normal within 50 s. The surge leaves 2.6 to 2.9 million waiting sessions, which keep the cores saturated for over three minutes. Why new syncs then exceed 100 ms was not traced.
+- **After the tenfold surge, service got worse:** 4,700 to 8,100 slates a second for the remaining minute, under 140,000 to 190,000 datagrams a second from 12 million waiting sessions. That is a collapse, and it is open.
+
+## A zone's loss and a power loss
+
+These had 3,000,000 devices and 15 gateway nodes. The generators' lag had a p99 of at most 15 ms over each run, and of up to 210 ms in a window of the first power loss.
+
+| The leader's zone is cut off | Sync p99 of the worst 10 s | Longest upload | Upload p99: before; after a minute | Refused as `overloaded` |
+|---|--:|--:|--:|--:|
+| 0.5.0, earlier | 34 s | 31 s | 0.8; 3.3 s | 105,000 |
+| 165e3e9a | 180 ms | **14 s** | 0.84; **1.1 s** | 130 |
+| e4712d04, with 11% of steal instead of 4% | 1,200 ms | **13 s** | 1.9; **1.2 s** | 630 |
+| Target | 2 s | 12 s | 1 s | |
+
+In both runs, a few first syncs were still unanswered at the end, because of the retry budget.
+
+| All servers lose power for 6 to 7 s | Gateway nodes' first syncs | Normal for good | A second overload | p99 of the syncs that began in the outage |
+|---|--:|--:|---|--:|
+| 0.5.0, earlier | 27 s | 108 s | Yes | |
+| 86f88813 | **20 to 23 s** | **47 s** | No | 96 s |
+| 1eda78b4 | 8 to **14 s**, median 11 | 29 s | No | 93 s |
+POWER3
+| Target | 12 s | 45 s | No | |
+
+From the second run on, `operate` restarts 12 s after its node, because it had taken half of that node's cores during the election. The last column is the retry budget's price.
+
+## A sale day: 10,000,000 devices
+
+`steady --seconds 120` with a3b2a481 was **well served** by 47 gateway nodes and the same store nodes, which is 147 cores. It had no release and no fault, and ran once.
+It served 192,000 syncs and 40,000 uploads a second, with a p99 of 78 ms and 120 in the worst 10 s. The 34 generators lagged by 7.2 ms, and all 7,814,863 acknowledged uploads were counted once.
+
+**Uploads give way first, on the store node that holds two of the four shards and the leader.** It was 19% idle: its aggregator took 0.46 cores, etcd 0.32 and the machine's network 0.45.
+Its shards missed their deadline of 1.5 s several times, so the upload p99 was 2.6 s instead of 0.8. The other two aggregators took 0.19 cores each. After a store node's loss, two nodes would carry that, which was not tried.

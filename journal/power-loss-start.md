@@ -1,6 +1,6 @@
 # Where a start after a power loss spends its time
 
-**Problem.** Syncs should be normal 15 s after the power returns to all nodes. They took [32 s or more](gateway-start.md#after-a-power-loss), although [idle nodes were ready in 7 to 10 s](startup-snapshots.md). **The target is still not shown to be met.**
+**Problem.** Syncs should be normal 15 s after the power returns to all nodes. They took [32 s or more](gateway-start.md#after-a-power-loss), although [idle nodes were ready in 7 to 10 s](startup-snapshots.md). [Separate machines](full-size-runs.md#a-zones-loss-and-a-power-loss) have the latest figures.
 
 The runs are of `python -m benchmarks.fleet local power-loss --nodes 3 --devices 120000 --seconds 60`, with 1M items, on four cores of a busy machine. A wrapper gave each node one core and the generator one, instead of two and two.
 The processes are killed, so the page cache survives. The normal load took a third of each node's core.

@@ -32,5 +32,5 @@ An independent review read each change of the server since 35e79eca, and tested 
 ## Leads
 
 - The kills dropped no unsynchronized write, so they do not show that a cached blob outlasts a real power loss. Each load verifies it anyway.
-- With two or three gateway nodes that are all cut off from the store, a device no longer has a store node in its list. Unless the app names one, it may be served a recalled item, as in any larger cluster.
+- With two or three gateway nodes that are all cut off from the store, a device no longer has a store node in its list. Unless the app names one, it may be served a recalled item, as in any larger cluster. `test_device_finds_a_recall_while_every_gateway_node_is_cut_off_from_the_store` is expected to fail. One store node as each list's last entry would fix both, and was not tried.
 - A gateway node's `base_weight` has no bounds, and the lists use it while most gateway nodes are absent. By reading, a wrong one moves devices but stops no worker.

@@ -124,7 +124,7 @@ about seven SYNs of a released app, and two within the 1.5 s that a newer app gi
 
 ## Results
 
-One run on separate machines, with resets on both ports: two gateway nodes, three store nodes, 500,000 devices and 78,000 syncs a second. The generator lagged by 4 ms, and no upload was lost.
+[Later runs](full-size-runs.md#surges) have the final design and a tenfold surge. This is the first on separate machines, with resets on both ports: two gateway nodes, three store nodes, 500,000 devices and 78,000 syncs a second. The generator lagged by 4 ms, and no upload was lost.
 
 | | 0.5.0 | Now | Target |
 |---|--:|--:|--:|

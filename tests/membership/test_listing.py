@@ -12,9 +12,11 @@ from fixtures.waiting import wait_until
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.config.node import NodeAddress
 from splitrank.device.gateways import GatewayList
+from splitrank.gateway.freshness import LEASE_SECONDS
 from splitrank.membership.listing import GatewayNodeStatus, NodeListing
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.membership.weights import RAMP_SECONDS
+from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.runtime.secrets import SecretFiles
 
@@ -59,6 +61,18 @@ async def test_lists_name_store_nodes_only_while_the_gateway_nodes_are_gone(tmp_
             assert first in gateway_nodes and second is store_node
         await asyncio.sleep(65)
         assert await list_next_nodes(shop, store_node, 1) == [[store_node]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover ends at an isolated gateway node")
+async def test_device_finds_a_recall_while_every_gateway_node_is_cut_off_from_the_store(tmp_path):
+    async with open_shop(tmp_path, 1, gateway_node_count=2, store_settings={"backend": "etcd"}) as shop:
+        await asyncio.sleep(RAMP_SECONDS + 10)
+        [order] = await list_next_nodes(shop, shop.nodes[1], 1)
+        shop.cut_off(shop.nodes[1:])
+        await asyncio.sleep(4)
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        assert {await shop.sync(node, "phone", 7) for node in order} != {RefusalCode.RETRY_ELSEWHERE}
 
 
 @pytest.mark.parametrize("method", ["command", "join secret", "command after a stop"])
