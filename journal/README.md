@@ -38,6 +38,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The main job and its failures at full size](full-size-runs.md)
 - [What the switch of the feature space costs](space-switch.md)
 - [Single slow seconds on nodes that are a fifth idle](stalls.md)
+- [Devices a core with 0.5.1](capacity-0.5.1.md)
 
 <details><summary>Bugs</summary>
 
@@ -115,6 +116,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A worker leaked memory with many combinations of arms and segments](bug-variants-leak-memory.md)
 - [A refusal that asked for 1 s ended in a wait of 34 s](bug-brief-refusal-long-wait.md)
 - [The first nodes to answer after a power loss got every device's next sync](bug-store-nodes-take-devices.md)
+- [Most gateways refused 3% of their syncs for five seconds](bug-gateway-behind-device.md)
 
 </details>
 
@@ -485,6 +487,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A Wix percentage gave a price of 1699.15 JPY](bug-wix-discount-has-fraction-of-yen.md)
 - [A Wix price update drops surcharges that are all equal](bug-wix-equal-surcharges.md)
 - [A Wix update changes the wrong variant if the variants have no SKU](bug-wix-variants-without-sku.md)
+- [Gateway lists sent devices to revoked nodes for a minute](bug-lists-name-revoked-nodes.md)
+- [The last running node left its own lists](bug-survivor-sends-devices-away.md)
+- [Uploads waited for a lost machine after its successor could commit](bug-uploads-wait-for-lost-machine.md)
 
 </details>
 
@@ -630,6 +635,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A tile outside the library missed the start of its sale](bug-unheld-tile-misses-sale.md)
 - [Leaving a page just after a session lost its upload](bug-upload-lost-on-leaving.md)
 - ["New device" reloaded each tab several times, and could replace the device twice](bug-storefront-reloads.md)
+- [A node kept the time of each address's last sync until it stopped](bug-addresses-outlive-their-priority.md)
 
 </details>
 
@@ -659,6 +665,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Review of product identity, library repairs and a worker's caches](review-identity-and-plans.md)
 - [Review of the evidence of an outage](review-outage-evidence.md)
 - [Review of taps, the storefront, the dashboard and dead addresses](review-browser-and-addresses.md)
+- [A review of the retry budget](review-retry-budget.md)
+- [A review of the server's speed changes](review-speed-changes.md)
 
 <details><summary>Bugs</summary>
 
