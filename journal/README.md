@@ -116,6 +116,10 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A worker leaked memory with many combinations of arms and segments](bug-variants-leak-memory.md)
 - [A refusal that asked for 1 s ended in a wait of 34 s](bug-brief-refusal-long-wait.md)
 - [The first nodes to answer after a power loss got every device's next sync](bug-store-nodes-take-devices.md)
+- [Gateway lists sent devices to revoked nodes for a minute](bug-lists-name-revoked-nodes.md)
+- [The last running node left its own lists](bug-survivor-sends-devices-away.md)
+- [Uploads waited for a lost machine after its successor could commit](bug-uploads-wait-for-lost-machine.md)
+- [A node kept the time of each address's last sync until it stopped](bug-addresses-outlive-their-priority.md)
 - [Most gateways refused 3% of their syncs for five seconds](bug-gateway-behind-device.md)
 
 </details>
@@ -487,9 +491,6 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A Wix percentage gave a price of 1699.15 JPY](bug-wix-discount-has-fraction-of-yen.md)
 - [A Wix price update drops surcharges that are all equal](bug-wix-equal-surcharges.md)
 - [A Wix update changes the wrong variant if the variants have no SKU](bug-wix-variants-without-sku.md)
-- [Gateway lists sent devices to revoked nodes for a minute](bug-lists-name-revoked-nodes.md)
-- [The last running node left its own lists](bug-survivor-sends-devices-away.md)
-- [Uploads waited for a lost machine after its successor could commit](bug-uploads-wait-for-lost-machine.md)
 
 </details>
 
@@ -635,7 +636,6 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A tile outside the library missed the start of its sale](bug-unheld-tile-misses-sale.md)
 - [Leaving a page just after a session lost its upload](bug-upload-lost-on-leaving.md)
 - ["New device" reloaded each tab several times, and could replace the device twice](bug-storefront-reloads.md)
-- [A node kept the time of each address's last sync until it stopped](bug-addresses-outlive-their-priority.md)
 
 </details>
 
