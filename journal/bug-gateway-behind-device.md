@@ -22,3 +22,5 @@ A revision that no poll has shown is refused at once, as is any while the store 
 **Cost.** One more adoption for each such event. A device with a valid token can cause one a second instead of one in 6 s, while the catalog changes that often. No format or protocol changed.
 
 **Tests.** `tests/gateway/test_catch_up.py`.
+
+**An untraced failure.** `test_gateway_node_follows_a_price_as_soon_as_another_store_node_reads_it` failed once while this was written: one gateway node lacked a price after 1 s. It passed in over 350 later runs.

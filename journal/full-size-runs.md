@@ -93,10 +93,10 @@ In both runs, a few first syncs were still unanswered at the end, because of the
 | 0.5.0, earlier | 27 s | 108 s | Yes | |
 | 86f88813 | **20 to 23 s** | **47 s** | No | 96 s |
 | 1eda78b4 | 8 to **14 s**, median 11 | 29 s | No | 93 s |
-POWER3
+| e4712d04 | 10 to **13 s**, median 11 | **83 s**, and first after 31 | No, but a p99 of 110 and 130 ms in two windows | 99 s |
 | Target | 12 s | 45 s | No | |
 
-From the second run on, `operate` restarts 12 s after its node, because it had taken half of that node's cores during the election. The last column is the retry budget's price.
+After the run of 86f88813, `operate` restarts 12 s after its node, because it had taken half of that node's cores during the election. The last column is the retry budget's price.
 
 ## A sale day: 10,000,000 devices
 
