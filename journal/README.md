@@ -251,6 +251,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A stall was reported as damage](bug-stall-reported-as-damage.md)
 - [One stalled disk stopped a shard](bug-stalled-disk-blocks-shard.md)
 - [`store status` created a SQLite store under the wrong user](bug-status-creates-store.md)
+- [Lost nodes stay members after a recovery that lost a file](bug-lost-file-blocks-departure.md)
 - [A slow first commit failed with "the leader changed"](bug-slow-first-commit.md)
 
 </details>

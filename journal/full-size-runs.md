@@ -40,6 +40,9 @@ From here on, one gateway node that had lost half of its time to its host was re
 |---|--:|--:|--:|--:|
 | As above | 13, **150, 970** | 500, 2,000 | 9.0 | 3,298,118 |
 | `gateway.niceness = 0` and `aggregation.small_batch_delay_seconds = 0.3` | 13, **180, 1,300** | 340, 2,500 | 6.1 | 3,303,830 |
+| As above, with 745b94c5 and [paced packs](../benchmarks/alternatives/paced_packs.patch) | 14, **260, 890** | 540, 2,500 | 12 | 3,302,865 |
+
+In the third, two generators lagged, and the others had a p99 of 120 to 150 ms. Nodes shed about a quarter as many datagrams at the adoption, and the bursts of `retry_elsewhere` were gone.
 
 This is the first of them. One generator lost half of its time during the switch and the first loss.
 
