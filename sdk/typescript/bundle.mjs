@@ -54,21 +54,38 @@ const UNUSED_MODULES = {
 
 const sources = inputs.slice(1).map((path) => readFileSync(path, "utf8"));
 
-/** Return the private methods whose names occur in one source file only, and never as a string. */
-function listPrivateMethods() {
-  const declarations = sources.join("").matchAll(/^  private (?:async )?\*?([a-z]+[A-Z]\w+)[(<]/gm);
-  return Array.from(declarations, ([, name]) => name).filter((name) => {
-    const users = sources.filter((source) => RegExp(`\\b${name}\\b`).test(source));
-    return users.length === 1 && !RegExp(`(?<!this)\\.${name}\\b|"${name}"`).test(users[0]);
-  });
-}
+const MEMBER_PATTERN =
+  /^  (?:(?:private|static|readonly|async|get) )*\*?([a-z]+[A-Z]\w+)(?=[(<]| =|[?!]?:)/gm;
+const PUBLIC_MEMBER_PATTERN = /^  (?:(?:static|readonly|async|get) )*\*?(\w+)/gm;
+const CLASS_PATTERN = /^(?:export )?class (\w+).*?^}/gms;
+const listNames = (text, pattern) => Array.from(text.matchAll(pattern), ([, name]) => name);
 
-/** Return the fields whose names occur only after `this.` or in the private declaration. */
-function listPrivateFields() {
-  const declarations = sources.join("").matchAll(/^  private (?:readonly )?([a-z]+[A-Z]\w+)(?: =|[?!]?:)/gm);
-  return Array.from(declarations, ([, name]) => name).filter(
-    (name) => !RegExp(`(?<!this\\.|private |private readonly )\\b${name}\\b`).test(sources.join("")),
-  );
+/** Return every word of the declarations of the language and the browser. */
+const listPlatformNames = () =>
+  readdirSync("node_modules/@typescript", { recursive: true })
+    .filter((path) => /lib\.(dom|es).*\.d\.ts$/.test(path))
+    .flatMap((path) => readFileSync(`node_modules/@typescript/${path}`, "utf8").match(/\w+/g));
+
+/**
+ * Return the classes' members that are not public and whose names occur elsewhere only after a dot or in a call.
+ * So none is a string, or a key of an interface or of an object that is stored, sent or returned.
+ */
+function listInternalMembers() {
+  const [text, index] = [sources.join(""), readFileSync("src/index.ts", "utf8")];
+  const classes = [...text.matchAll(CLASS_PATTERN)];
+  const exportedClasses = classes.filter(([, name]) => RegExp(`\\b${name}\\b`).test(index));
+  const otherText = text
+    .replace(CLASS_PATTERN, (body) => body.replace(MEMBER_PATTERN, ""))
+    .replace(/\/\*\*.*?\*\/|(?<=^| )\/\/ [^\n]*|^import .*?;$/gms, "");
+  const reservedNames = new Set([
+    ...listPlatformNames(),
+    ...exportedClasses.flatMap(([body]) => listNames(body, PUBLIC_MEMBER_PATTERN)),
+    ...listNames(otherText, /(?<![\w$]|[^.]\.)(\w+)\b(?!\()/g),
+    ...listNames(otherText, /^ +(?:async )?(\w+)\(.*\)(?::.*;|.* \{)$/gm),
+  ]);
+  return classes
+    .flatMap(([body]) => listNames(body, MEMBER_PATTERN))
+    .filter((name) => !reservedNames.has(name));
 }
 
 /** Return the members of MODULE.ts that other files name only after `MODULE.`. None is stored or sent. */
@@ -83,13 +100,11 @@ function listMembers(moduleName) {
   );
 }
 
-// tests/device/test_typescript_browser.py observes the first two, and the others also belong to built-in objects.
-const KEPT_NAMES = ["queueUpload", "isBlocked", "isFrozen", "releaseLock"];
-const mangledNames = [
-  ...listPrivateMethods(),
-  ...listPrivateFields(),
-  ...["scheduler", "networks"].flatMap(listMembers),
-].filter((name) => !KEPT_NAMES.includes(name));
+// tests/device/test_typescript_browser.py observes these.
+const KEPT_NAMES = ["queueUpload", "isBlocked", "saveEdit", "saveHistory", "isTokenOutdated"];
+const mangledNames = [...listInternalMembers(), ...["scheduler", "networks"].flatMap(listMembers)].filter(
+  (name) => !KEPT_NAMES.includes(name),
+);
 
 await build({
   input: "src/index.ts",
