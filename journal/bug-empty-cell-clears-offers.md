@@ -9,6 +9,6 @@
 | schema.org's `offers.priceCurrency` refused the file as a region of over 11 bytes | Each key of `offers` was validated as a region | Only an unused key of objects or nulls with a valid name is one |
 | The price 1.8e-15 was refused, and warnings quoted `12.5` with 24 more zeros | The mark of a typed number counted toward the length, and reached two messages | It is removed first |
 
-**Open.** Beside a stated value, a null object keeps the stored keys that no record has (`tests/open_bugs/test_file_reader_limits.py`).
+A [null object beside a stated value](bug-null-object-beside-value.md) was fixed later.
 
 **Tests.** `tests/tables/test_object_columns.py`, and the last two in `tests/tables/test_typed_values.py`.

@@ -14,6 +14,7 @@ to a subset of the columns that is detected as another format but has the import
 
 **Cost.** After an import with such a column, an update's new product needs it too, even if empty. The update names the skipped products.
 
-**Open.** If only an update had the status column, the product that it removed is new to a later row with a title (`tests/open_bugs/test_ambiguous_feed_rows.py`).
+**Unpublished by an update.** If only an update had the status column, the product that it removed was new to a later row with a title. The head now has the keys of up to 256 such products until the next import, and their rows need that column.
+Beyond 256, every new product does. Requiring it of every new product at once was rejected on paper: a shop that unpublishes in one file and adds in another could add nothing. Nodes of 0.5.0 drop the keys when they write the head.
 
 **Test.** `tests/catalog/readers/test_partial_rows.py`.

@@ -6,6 +6,7 @@ A [model-based test](review-catalog-writer.md) found it. During an import, a pro
 
 **Fix.** The journal is skipped if the history has all of its changes for that item.
 
-**Open.** They are still repeated if one without a version precedes the item's first version that follows the import. `tests/open_bugs/test_import_repeats_changes.py` shows it.
+**Second fix.** That count failed if a change without a version preceded the item's first version. The import now matches the journal with the history by content, and applies each entry that the history lacks once, at its position.
+It costs one replay of such an item.
 
-**Test.** `test_import_does_not_repeat_the_changes_of_an_item_with_versions` in `tests/catalog/test_import_precedence.py`.
+**Test.** `test_import_does_not_repeat_the_changes_of_an_item_with_versions` and `test_import_does_not_repeat_changes_of_which_some_have_versions` in `tests/catalog/test_import_precedence.py`.

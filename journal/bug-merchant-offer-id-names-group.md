@@ -16,7 +16,8 @@ may then be no offer's `id`. The same row in a plain `id,price` file is refused.
 
 An `id` that is a group but no stored offer is refused too, unless the import had rows of the products themselves.
 
-**Open.** In a file with groups, an offer without one is taken for the own row of the group with its number (`tests/open_bugs/test_ambiguous_feed_rows.py`). Some feeds do
-have such rows, and only other products' rows could tell the two apart.
+**In a file with groups,** an offer without one was taken for the own row of the group with its number, so the sofa's tile was titled "Hat". Some feeds do have such rows, so the file is now refused only if the row looks like another
+product: its identifier is a number, it has a price that no variant has, and no word of its title occurs in theirs, which have a word in common. `--column item_group_id=NAME` confirms it. A colliding offer with a related title still describes the group,
+because it equals a group's own row. Importing the offer as a product of its own is impossible: the group has its `item_id`.
 
 **Test.** `tests/catalog/readers/test_identifier_kinds.py`.

@@ -23,8 +23,12 @@ only variants, or the regional rows of a file that is sorted by region.
 | The last 32 rows | Chosen: 256 bytes |
 
 No confirmation is needed if the missing rows are drafts or were already removed, or for a `.gz` or XML file.
-A cut directly after a product that the previous file lacked is not recognized: it equals a shop that deleted its last products and appended a new one.
-Neither is one in the first import after the upgrade.
+
+**Third fix.** A cut directly after new products was accepted. It is now refused too, if more stored products are missing there than new ones follow the last known row. Two tests that required such files to be accepted now require the refusal,
+because the files are equal byte for byte.
+
+**What no reader can refuse.** A cut file equals the export of a shop that deleted the missing products, and the stored catalog is the same in both cases. So each rule that refuses a cut also refuses that export. Three stay accepted, because their exports are routine:
+as many new last products as missing ones, the small cut of the next paragraph, and a file after an import of release 0.4.0 or earlier, which stored no row order. Gzip, Parquet and XML files show their own end.
 
 **False refusals.** An independent model-run test imported 200 daily files of 150 products in five styles. A feed that omits sold-out products, 3% of which sell out each day, was refused on 5 days, and
 would have stayed refused until its last product returned. The other styles never were. A cut rarely takes only the last product, whereas such a feed often lacks it. So if the file also lacks rows of at least two other

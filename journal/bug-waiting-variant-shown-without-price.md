@@ -8,7 +8,7 @@ sell out, every other region has a tile without a price. If `skus` replaces all 
 **Fix.** It keeps another variant's price, as a removed variant does. That price is never sold: only its own default price lists it, also in an import. A test in each of the four rules was rejected on paper,
 since nodes of 0.5.0 have them too.
 
-**Open.** A product with only regional rows has no such price, and its new variant lacks the implied `regions`. It is shown elsewhere without a price, as in 0.5.0 (`tests/open_bugs/test_regional_variant_without_price.py`).
-If `skus` replaces all of its variants, a stock change now also shows it without a price in its own region.
+**Regional rows only.** Such a product has no default price to keep, so its waiting variant lacked the implied `regions`, and was shown elsewhere without a price, as in 0.5.0. A stock change listed a removed one likewise.
+A waiting variant now has those regions, which mark its product as priced, and its first regional price limits it to the regions that it has prices in. No field is new.
 
 **Test.** `tests/catalog/test_waiting_variants.py`.

@@ -263,3 +263,29 @@ async def test_sku_that_returns_after_an_import_does_not_repeat_its_change(tmp_p
         await shop.send_event("vest", skus=["V"])
         await shop.send_event("shirt", skus=["M", "S"])
         assert await shop.list_prices() == {"shirt": "25", "vest": "40"}
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("versions", [(1, 2), (None, 2), (1, None)], ids=str)
+async def test_import_does_not_repeat_changes_of_which_some_have_versions(tmp_path, is_prepared, versions):
+    rows = "S,shirt,Shirt,20,true,1\nM,shirt,Shirt,25,false,1\nmug,,Mug,{},true,9\n"
+    async with open_shop(tmp_path, HEADER + rows.format(11)) as shop:
+        async with shop.run_import(HEADER + rows.format(12), is_prepared):
+            await shop.send_event("shirt", price="30")
+            await shop.send_event("shirt", versions[0], available=True)
+            await shop.send_event("S", versions[1], is_removal=True)
+        assert await shop.list_prices() == {"mug": "12"}
+        await shop.send_event("M", available=True)
+        assert await shop.list_prices() == {"shirt": "30", "mug": "12"}
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("sku", ["S", "W"])
+async def test_change_reaches_a_sku_that_a_request_gave_to_a_new_product(tmp_path, is_prepared, sku):
+    content = format_rows({"S": 20, "M": 25}) + "V,vest,Vest,40,true,1\n"
+    async with open_shop(tmp_path, format_rows({"M": 25})) as shop:
+        async with shop.run_import(content, is_prepared):
+            await shop.send_event("shirt", skus=["M"])
+            await shop.send_event("vest", skus=["V", sku])
+            await shop.send_event(sku, price="9")
+        assert await shop.list_prices() == {"shirt": "25", "vest": "9", "mug": "12"}

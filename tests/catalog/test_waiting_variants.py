@@ -37,3 +37,46 @@ def test_import_with_only_regional_prices_gives_it_no_other_price(tmp_path):
         "item_id,item_group_id,title,region,price\nM,shirt,Shirt,DE,25\nL,shirt,Shirt,DE,22\n"
     )
     assert (catalog.list_prices(), catalog.list_prices("DE")) == ({}, {"shirt": "22"})
+
+
+@pytest.fixture
+def regional_catalog(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    rows = (f"{sku},shirt,Shirt,{region},{price}\n" for sku, price in ["S7", "M8"] for region in ("DE", "FR"))
+    catalog.import_file("item_id,item_group_id,title,region,price\n" + "".join(rows))
+    return catalog
+
+
+def list_regional_prices(catalog):
+    return [catalog.list_prices(region).get("shirt") for region in ("", "DE", "FR")]
+
+
+@pytest.mark.parametrize(("skus", "french_price"), [(["S", "M", "L"], "7"), (["L"], None)])
+@pytest.mark.parametrize(
+    "upsert",
+    [
+        {"item_id": "L", "available": True},
+        {"item_id": "shirt", "title": "Linen shirt"},
+        {"item_id": "shirt", "available": True},
+    ],
+)
+def test_new_variant_of_regional_rows_is_sold_only_where_it_has_a_price(
+    regional_catalog, skus, french_price, upsert
+):
+    regional_catalog.send_upsert("shirt", skus=skus)
+    regional_catalog.send_upsert("shirt", skus=[*skus, "XL"])
+    regional_catalog.send_request(upserts=[upsert])
+    assert list_regional_prices(regional_catalog) == [None, french_price, french_price]
+    regional_catalog.send_request(upserts=[{"item_id": "L", "offers": {"DE": {"price": "5"}}}])
+    assert list_regional_prices(regional_catalog) == [None, "5", french_price]
+
+
+@pytest.mark.parametrize(
+    "upsert", [{"item_id": "S", "available": True}, {"item_id": "shirt", "title": "Top"}]
+)
+def test_removed_variant_of_regional_rows_returns_only_where_it_has_a_price(regional_catalog, upsert):
+    regional_catalog.send_request(removed_item_ids=["S", "M"])
+    regional_catalog.send_request(upserts=[upsert])
+    assert list_regional_prices(regional_catalog) == [None, None, None]
+    regional_catalog.send_request(upserts=[{"item_id": "S", "offers": {"DE": {"price": "5"}}}])
+    assert list_regional_prices(regional_catalog) == [None, "5", None]

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from splitrank.catalog.histories import Histories, HistoryEntry, encode_history
 from splitrank.catalog.identifiers import normalize_sku
@@ -16,9 +17,11 @@ from splitrank.catalog.import_parts import ComparedPart, ImportBase
 from splitrank.catalog.import_sources import ImportSource
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.journal import JournalEntry, replay_operations
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.sku_changes import (
     choose_product,
+    list_stated_skus,
     mark_redirections,
     redirect_operation,
     restore_sku_operation,
@@ -34,7 +37,14 @@ from splitrank.catalog.source import (
     find_skus,
     select_entries,
 )
-from splitrank.catalog.source_versions import History, Operation, replay_changes
+from splitrank.catalog.source_versions import (
+    AcceptedChange,
+    History,
+    Operation,
+    apply_upserts,
+    complete_item,
+    mark_new_prices,
+)
 from splitrank.catalog.stored_items import StoredItems
 
 
@@ -99,9 +109,11 @@ class PreparedImport:
         named_ids = self._select_item_ids(names, later)
         product_ids = self._find_products(names - named_ids)
         operations = defaultdict(list)
+        owners = _SkuOwners(product_ids)
         for journaled, unix_time in later.journal:
-            for operation in _list_targets(journaled, named_ids, product_ids):
+            for operation in _list_targets(journaled, named_ids, owners):
                 operations[operation.item_id].append(JournalEntry(operation, unix_time))
+                owners.record_operation(operation)
         skus = history_names & product_ids.keys()
         versioned_ids = {*later.histories, *(product_ids[sku] for sku in skus)}
         recalled_ids = find_skus(self._find_sku_owners(later.recalled_names), later.recalled_names)
@@ -152,21 +164,14 @@ class PreparedImport:
             with suppress(CatalogError):  # The changes and the file's fields are invalid together.
                 differences, current_item = base.resolve_items(part, stored, rules), replay.items[item_id]
                 item = next((entry.item for entry in differences.list_entries(0)), current_item)
-                history = histories.get_history(item_id)
-                if len(operations.get(item_id, ())) > self._count_journaled_changes(history):
-                    item = replay_operations(item, operations[item_id], current_item, rules)
+                if journaled := operations.get(item_id):
+                    history = histories.get_history(item_id)
                     _, changes = split_changes(current_item, history, base.number, base.source_version)
-                    item = replay_changes(item, changes, rules)
+                    if changes and item_id in differences.histories:
+                        history = Histories(differences.histories, histories.min_version).get_history(item_id)
+                    item = _merge_journal(item, journaled, changes, history, current_item, rules)
                 replay.items[item_id] = item
                 replay.histories.update(differences.histories)
-
-    def _count_journaled_changes(self, history: History) -> int:
-        """Count those that `history` has too, and applies after the import. Twice may have another result."""
-        number, version = self.base.number, self.base.source_version
-        return sum(
-            each.is_unversioned and each.import_count >= number and follows_import(each, number, version)
-            for each in history.changes
-        )
 
     def _mark_later_changes(self, histories: Histories, skus: Collection[str]) -> None:
         """Offer them to the products of `skus`, even if they found an item of that name."""
@@ -178,12 +183,74 @@ class PreparedImport:
             histories.entries[sku] = encode_history(sku, history)
 
 
-def _list_targets(
-    operation: Operation, item_ids: Collection[str], product_ids: Mapping[str, str]
-) -> Iterator[Operation]:
+def _merge_journal(
+    item: CatalogItem | None,
+    journal: Sequence[JournalEntry],
+    changes: Sequence[AcceptedChange],
+    history: History,
+    current_item: CatalogItem | None,
+    rules: ChangeRules,
+) -> CatalogItem | None:
+    """Return `item` with the entries of `journal` that it lacks. No change may apply twice.
+
+    `item` and `history` are the result of the import and of the versioned `changes` that follow it.
+    """
+    if not changes:
+        return replay_operations(item, journal, current_item, rules)
+    if len(changes) <= history.recent_count:  # These include the changes of SKUs that the import has moved.
+        changes = [replace(each, uses_edit=True) for each in history.changes[history.older_count :]]
+    upserts = [
+        (index, mark_new_prices(each.patch) if each.patch else each.item)
+        for index, each in enumerate(changes)
+        if each.is_unversioned
+    ]
+    missing_entries: dict[int, list[JournalEntry]] = {}  # By the index of the change that they precede.
+    for entry in reversed(journal):
+        if upserts and upserts[-1][1] == entry.operation.upsert:
+            upserts.pop()
+        else:
+            missing_entries.setdefault(upserts[-1][0] + 1 if upserts else 0, []).insert(0, entry)
+    if not missing_entries:
+        return item
+    draft, start_index = history.base, 0
+    for index in sorted(missing_entries):
+        draft = apply_upserts(draft, changes, rules, start_index, index)
+        draft, start_index = replay_operations(draft, missing_entries[index], current_item, rules), index
+    return complete_item(apply_upserts(draft, changes, rules, start_index), rules)
+
+
+class _SkuOwners:
+    """The products of SKUs at a position of the journal. `product_ids` has those of the import, by name."""
+
+    def __init__(self, product_ids: Mapping[str, str]) -> None:
+        self._owner_ids: dict[str, set[str]] = defaultdict(set)
+        self._skus: dict[str, set[str]] = defaultdict(set)  # By `item_id`.
+        for name, product_id in product_ids.items():
+            self._add_skus(product_id, [normalize_sku(name)])
+
+    def _add_skus(self, product_id: str, skus: Sequence[str]) -> None:
+        self._skus[product_id].update(skus)
+        for sku in skus:
+            self._owner_ids[sku].add(product_id)
+
+    def record_operation(self, operation: Operation) -> None:
+        upsert = operation.upsert
+        if not isinstance(upsert, ItemPatch) or (upsert.values.get("skus") and not upsert.variants):
+            for sku in self._skus.pop(operation.item_id, ()):
+                self._owner_ids[sku].discard(operation.item_id)
+        self._add_skus(operation.item_id, list_stated_skus(upsert))
+
+    def find_product(self, name: str) -> str | None:
+        owner_ids = self._owner_ids.get(normalize_sku(name), ())
+        return next(iter(owner_ids)) if len(owner_ids) == 1 else None
+
+
+def _list_targets(operation: Operation, item_ids: Collection[str], owners: _SkuOwners) -> Iterator[Operation]:
     """Yield `operation`, and what its name means after the import. A product ignores a SKU that it lacks."""
     yield operation
     name = operation.name
-    if (target_id := name if name in item_ids else product_ids.get(name)) and target_id != operation.item_id:
+    if (
+        target_id := name if name in item_ids else owners.find_product(name)
+    ) and target_id != operation.item_id:
         named = operation if name == operation.item_id else restore_sku_operation(operation)
         yield named if target_id == name else redirect_operation(named, target_id)

@@ -63,6 +63,9 @@ class Unlisting(StrEnum):
     ROW = "row"  # Its last row was left out, for example as expired.
 
 
+PRICE_UNLISTINGS = frozenset({Unlisting.REMOVAL.value, Unlisting.NO_PRICE.value})
+
+
 class _OfferRows(msgspec.Struct, frozen=True, gc=False):
     """A default row, which is the struct's own fields, and a row for each region with exceptions."""
 
@@ -119,6 +122,11 @@ class Variant(_OfferRows, frozen=True, gc=False, array_like=True, omit_defaults=
     @property
     def has_price(self) -> bool:
         return bool(self.price or self.sale_price or any(offer.price for offer in self.offers))
+
+    @property
+    def awaits_regional_price(self) -> bool:
+        """Whether it is unlisted until it gets a price, in a product that has regional rows only."""
+        return bool(self.implied_fields) and not PRICE_UNLISTINGS.isdisjoint(self.unlisted_by)
 
     def has_stock(self, region: str = "") -> bool:
         available = self.get_offer(region).available

@@ -284,13 +284,6 @@ def complete_item(draft: CatalogItem | None, rules: ChangeRules) -> CatalogItem 
     return draft and rules.apply_upsert(None, check_item(draft))
 
 
-def replay_changes(
-    item: CatalogItem | None, changes: Sequence[AcceptedChange], rules: ChangeRules
-) -> CatalogItem | None:
-    """Return `item` after `changes`. Those of an absent item count too, if another one describes it."""
-    return complete_item(apply_upserts(item, changes, rules), rules)
-
-
 def restore_base(item: CatalogItem | None, history: History, rules: ChangeRules, *, is_used: bool) -> History:
     """Return `history` with a `base` from which its recent changes lead to `item`."""
     if history.recent_count:

@@ -1,6 +1,6 @@
 """Every change of the catalog. Each is one atomic commit, and any number of processes may attempt them."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -99,10 +99,13 @@ class CatalogWriter:
         return (await self._committer.require_head())[1].file_layout
 
     async def set_file_layout(self, file_layout: FileLayout) -> None:
-        async def replace_layout(head: CatalogHead) -> CatalogHead:
-            return replace(head, file_layout=file_layout)
+        await self.update_file_layout(lambda _: file_layout)
 
-        if file_layout != await self.get_file_layout():
+    async def update_file_layout(self, change_layout: Callable[[FileLayout], FileLayout]) -> None:
+        async def replace_layout(head: CatalogHead) -> CatalogHead:
+            return replace(head, file_layout=change_layout(head.file_layout))
+
+        if change_layout(layout := await self.get_file_layout()) != layout:
             await self._committer.update_head(replace_layout)
 
     async def find_items(self, names: Iterable[str]) -> dict[str, CatalogItem]:

@@ -288,7 +288,8 @@ def update_items(
         )
         report_progress("Applying the changes", 0)
         patches = catalog.create_patches()
-        removed_ids = catalog.list_removed_ids()
+        if removed_ids := catalog.list_removed_ids():
+            run_operator(config, lambda operator: operator.catalog.update_file_layout(catalog.record_drafts))
         result = run_operator(
             config,
             lambda operator: operator.apply_catalog_changes(

@@ -1,5 +1,6 @@
 """The `splitrank` command and its one-line error reporting."""
 
+import io
 import sys
 from importlib import metadata
 from typing import Annotated
@@ -66,6 +67,8 @@ def _declare_options(
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # As for standard error.
     try:
         app()
     except (SplitRankError, OSError) as error:

@@ -124,3 +124,32 @@ def test_article_number_that_identified_the_import_updates_its_product(catalog):
     catalog.import_file(PLAIN.replace("id,sku", "Artikelnummer,variant_id"))
     catalog.update_file("Artikelnummer,price\n11,45\n")
     assert catalog.list_prices() == {"10": "40", "11": "45"}
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,item_group_id,title,price\n7,,Hat,10\n20,7,Sofa,500\n21,7,Sofa,600\n",
+        "id,item_group_id,title,price,quantity\n20,7,Sofa red,500,1\n21,7,Sofa blue,600,1\n7,,Hat,10,3\n",
+        FEED(
+            "<item><g:id>7</g:id><title>Hat</title><g:price>10</g:price></item>"
+            + OFFER.format(20, 7, 500).replace(">A<", ">Sofa<")
+        ),
+    ],
+    ids=["table", "quantities", "feed"],
+)
+def test_offer_with_the_number_of_another_group_is_refused(tmp_path, content):
+    catalog = StoredCatalog(tmp_path)
+    with pytest.raises(CatalogError, match="'Hat' has no item_group_id, and its identifier 7"):
+        catalog.import_file(content)
+    catalog.import_file(content, columns={"item_group_id": "item_group_id"})
+    assert catalog["7"].title == "Hat"
+
+
+@pytest.mark.parametrize("titles", [("Red", "Blue"), ("Sofa red", "Sofa blue"), ("Ledersofa",) * 2, ("", "")])
+def test_row_of_a_group_describes_it_unless_its_variants_are_another_product(tmp_path, titles):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(
+        "id,item_group_id,title,price\n7,,Sofa,450\n20,7,{},500\n21,7,{},600\n".format(*titles)
+    )
+    assert (catalog["7"].title, catalog["7"].price) == ("Sofa", "500")

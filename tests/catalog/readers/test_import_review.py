@@ -12,6 +12,7 @@ from splitrank.catalog.readers.import_review import ImportReview
 
 HEADER = "id,title,price,published\n"
 ROWS = [f"item-{index},A,5.00,1\n" for index in range(100)]
+NEW_ROWS = [f"new-{index},A,5.00,1\n" for index in range(40)]
 FILES = {
     "plain": [HEADER, *ROWS],
     "variants": ["id,sku,title,price\n", *(f"p{n // 3},s{n},A,5.00\n" for n in range(90))],
@@ -54,14 +55,21 @@ def test_file_that_is_cut_after_a_row_is_refused_until_it_is_confirmed(tmp_path,
         pytest.param(ROWS[:50] + ROWS[60:], id="middle deleted"),
         pytest.param(ROWS[:-6] + ROWS[-1:], id="all but the last deleted"),
         pytest.param(ROWS[-6::-1], id="another order"),
-        pytest.param([*ROWS[:-5], "new,A,5.00,1\n"], id="new last row"),
-        pytest.param([*ROWS[:-40], "new,A,5.00,1\n"], id="new last row after a long deletion"),
+        pytest.param(ROWS[:-5] + NEW_ROWS[:5], id="last rows replaced"),
+        pytest.param(ROWS[:-40] + NEW_ROWS, id="many last rows replaced"),
         pytest.param([*ROWS[:-1], "item-99,A,5.00,0\n"], id="last row unpublished"),
     ],
 )
 def test_other_deletion_needs_no_confirmation(catalog, rows):
     catalog.import_file(HEADER + "".join(ROWS))
     assert catalog.import_file(HEADER + "".join(rows), allows_shrink=False).removals
+
+
+@pytest.mark.parametrize(("cut_count", "new_count"), [(2, 1), (5, 1), (5, 4), (40, 1), (40, 20)])
+def test_file_that_is_cut_after_new_products_is_refused(catalog, cut_count, new_count):
+    catalog.import_file(HEADER + "".join(ROWS))
+    with pytest.raises(CatalogError, match="truncated"):
+        catalog.import_file(HEADER + "".join(ROWS[:-cut_count] + NEW_ROWS[:new_count]), allows_shrink=False)
 
 
 @pytest.mark.parametrize("name", ["plain", "variants"])

@@ -3,6 +3,7 @@
 import pytest
 
 from fixtures.catalog_files import StoredCatalog
+from splitrank.catalog.file_layout import MAX_DRAFT_COUNT
 from splitrank.catalog.item import CatalogError
 
 FEED = '<rss xmlns:g="http://base.google.com/ns/1.0"><channel>{}</channel></rss>\n'.format
@@ -193,3 +194,33 @@ def test_wix_percentage_is_rounded_to_the_unit_of_the_currency(catalog, currency
     catalog.import_file(export, currencies={"": currency})
     assert catalog.list_prices() == {"hat": expected}
     assert not catalog.update_file(export).change_count
+
+
+@pytest.mark.parametrize("other_count", [0, MAX_DRAFT_COUNT])
+@pytest.mark.parametrize(
+    ("column", "hidden", "shown"), [("published", "no", "yes"), ("expiration_date", "2020-01-01", "")]
+)
+def test_price_update_does_not_restore_what_an_update_unpublished(
+    tmp_path, other_count, column, hidden, shown
+):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file("id,title,price\nhat,Hat,10\ncap,Cap,10\n")
+    catalog.update_file(
+        f"id,{column}\n" + "".join(f"{name},{hidden}\n" for name in ("hat", *range(other_count)))
+    )
+    catalog.update_file("id,title,price\nhat,Hat,12\nbag,Bag,30\n")
+    assert catalog.list_prices() == {"cap": "10"} | ({} if other_count else {"bag": "30"})
+    assert f"needs the column {column!r}" in catalog.warnings[-1]
+    catalog.update_file(f"id,title,price,{column}\nhat,Hat,12,{shown}\n")
+    assert catalog.list_prices()["hat"] == "12"
+
+
+def test_null_object_beside_one_of_its_values_clears_the_others(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file("id,title,price,rating,attributes.color,offers.DE.available\na,A,5,4.5,red,no\n")
+    catalog.update_file('{"id": "a", "rating": 4.8, "attributes": null}\n')
+    assert dict(catalog["a"].attributes) == {"rating": "4.8"}
+    catalog.update_file('{"id": "a", "de": "7", "offers": {"DE": null}}\n', columns={"offers.DE.price": "de"})
+    assert catalog.list_prices("DE") == {"a": "7"}
+    with pytest.raises(CatalogError, match="line 1: offers is null, but 'de' has a value"):
+        catalog.update_file('{"id": "a", "de": "8", "offers": null}\n', columns={"offers.DE.price": "de"})

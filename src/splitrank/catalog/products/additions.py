@@ -95,7 +95,16 @@ class Template:
     def _has_equal_prices(self) -> bool:
         """The price that a removed variant has kept is outdated."""
         first, *others = map(_list_prices, self._sold)
-        return all(each == first for each in others) and (self._sold[0].is_listed or not first)
+        has_prices = first or any(each.awaits_regional_price for each in self._sold)
+        return all(each == first for each in others) and (self._sold[0].is_listed or not has_prices)
+
+    @cached_property
+    def _implied_limits(self) -> dict[str, Any]:
+        """The fields that limit a variant to the regions of a product with regional rows only."""
+        if not (self._has_implied_regions and all(each.regions for each in self._sold)):
+            return {}
+        regions = {code for each in self._sold for code in each.regions}
+        return {"regions": tuple(sorted(regions)), "implied_fields": ("regions",)}
 
     @cached_property
     def _common_prices(self) -> dict[str, dict[str, Any]]:
@@ -123,7 +132,9 @@ class Template:
         if not has_price_column(row):
             # As in `reset_variant`, this price only shows that the product has prices.
             price = next((each.price for each in self._sold if each.price), "")
-            variant = replace(variant, price=price, unlisted_by=(Unlisting.NO_PRICE.value,))
+            variant = replace(
+                variant, price=price, unlisted_by=(Unlisting.NO_PRICE.value,), **self._implied_limits
+            )
         # A regional price of variants with one default price may be that price's conversion.
         default_price = float(row.values.get("price") or 0)
         if row.row_regions or not (len(self._default_prices) > 1 or default_price in self._default_prices):
@@ -134,10 +145,7 @@ class Template:
         return apply_patch(variant, create_regional_patch("", prices))
 
     def _copy_prices(self, variant: Variant) -> Variant:
-        prices = {"": _select_price(self._sold[0]), **self._common_prices}
-        if self._has_implied_regions and all(each.regions for each in self._sold):
-            regions = {code for each in self._sold for code in each.regions}
-            prices[""] |= {"regions": tuple(sorted(regions)), "implied_fields": ("regions",)}
+        prices = {"": _select_price(self._sold[0]) | self._implied_limits, **self._common_prices}
         copied_regions = (each for each in self._common_prices if ("price", each) not in self._shared_keys)
         variant = apply_patch(variant, create_regional_patch("", prices))
         return replace(variant, copied_regions=tuple(copied_regions))

@@ -5,7 +5,14 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from splitrank.catalog.item import LIMIT_FIELDS, PRICE_FIELDS, CatalogItem, Variant
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert, VariantMode, apply_values
+from splitrank.catalog.patches import (
+    DESCRIPTIVE_FIELDS,
+    ItemPatch,
+    Upsert,
+    VariantMode,
+    apply_values,
+    list_values_by_region,
+)
 from splitrank.catalog.products.all_variants import OFFER_KEYS, change_all_variants, states_offers
 from splitrank.catalog.products.compact_form import can_patch_compact_form, compact_item, expand_item
 from splitrank.catalog.products.descriptions import drop_parent_fields, mark_parent_fields, select_description
@@ -106,10 +113,16 @@ def _list_meant_variants(item: CatalogItem, patch: ItemPatch) -> Sequence[Varian
     is_request = not (patch.is_import or patch.is_parent_row)
     if is_request and patch.values.get("skus"):
         return replace_skus(item, patch)
-    has_price = patch.values.get("price") or not any(each.price for each in item.variant_rows)
-    if not item.has_listed_variant and has_price and any(map(patch.values.get, DESCRIPTIVE_FIELDS)):
-        return add_own_variant(item)
+    if not item.has_listed_variant and any(map(patch.values.get, DESCRIPTIVE_FIELDS)):
+        return add_own_variant(item) if _states_required_price(item, patch) else item.variant_rows
     return item.variant_rows
+
+
+def _states_required_price(item: CatalogItem, patch: ItemPatch) -> bool:
+    if patch.values.get("price") or any(each.price for each in item.variant_rows):
+        return bool(patch.values.get("price"))
+    has_regional_price = any(each.get("price") for each in list_values_by_region(patch).values())
+    return has_regional_price or not any(each.awaits_regional_price for each in item.variant_rows)
 
 
 def _drop_variant_defaults(item: CatalogItem, patch: ItemPatch) -> ItemPatch:

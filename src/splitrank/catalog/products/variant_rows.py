@@ -1,17 +1,16 @@
 """Applying the rows that name single variants. An unlisted variant takes them like any other."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import CatalogError, CatalogItem, Unlisting, Variant
+from splitrank.catalog.item import PRICE_UNLISTINGS, CatalogError, CatalogItem, Unlisting, Variant
 from splitrank.catalog.patches import ItemPatch, VariantMode, list_values_by_region
 from splitrank.catalog.products.additions import Template, drop_copied_prices, has_price_column, update_marks
 from splitrank.catalog.products.all_variants import clear_prices, patch_variant
 from splitrank.catalog.products.matching import match_rows
 from splitrank.catalog.validation import check_variant_count
-
-_PRICE_REASONS = frozenset({Unlisting.REMOVAL.value, Unlisting.NO_PRICE.value})
 
 
 class AppliedRows(NamedTuple):
@@ -28,7 +27,7 @@ def apply_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Applied
     is_whole = (patch.is_import or is_own_row) and not keeps_others
     # The product is no longer sold without a variant's identifier; see `add_own_variant`.
     stored = [each for each in stored if each.unlisted_by or not each.is_placeholder]
-    template, has_prices = Template(item, stored), any(each.has_price for each in stored)
+    template, has_prices = Template(item, stored), _has_prices(stored)
     variants = dict(enumerate(stored)) if keeps_others else {}
     rows: dict[int, ItemPatch] = {}
     skipped_names: list[str] = []
@@ -67,15 +66,19 @@ def apply_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Applied
     variants = {index: each for index, each in variants.items() if index in rows or each.skus not in aliases}
     if not is_whole:
         variants |= {i: each for i, each in enumerate(stored) if i not in variants and not each.is_listed}
-    has_prices = any(each.has_price for each in variants.values())
+    has_prices = _has_prices(variants.values())
     for index, row in rows.items():
         was_unlisted = index < len(stored) and not (stored[index].is_listed or is_whole)
         if row.values["skus"] and (row.requires_price or was_unlisted):
             variant = variants[index] = _require_price(variants[index], has_prices)
-            if was_unlisted and variant.unlisted_by and _PRICE_REASONS.issuperset(variant.unlisted_by):
+            if was_unlisted and variant.unlisted_by and PRICE_UNLISTINGS.issuperset(variant.unlisted_by):
                 skipped_names += [] if has_price_column(row) else row.values["skus"][:1]
     check_variant_count(item.item_id, len(variants))
     return AppliedRows(list(variants.values()), skipped_names)
+
+
+def _has_prices(variants: Iterable[Variant]) -> bool:
+    return any(each.has_price or each.awaits_regional_price for each in variants)
 
 
 def _can_add_variant(item: CatalogItem, row: ItemPatch, has_prices: bool) -> bool:
@@ -102,7 +105,9 @@ def _apply_row(variant: Variant, row: ItemPatch, unix_time: float) -> Variant:
     statuses = dict.fromkeys(variant.unlisted_by, False) | dict(row.statuses)
     statuses[Unlisting.ROW] = not row.is_removal or not all(is_listed for _, is_listed in row.statuses)
     if any(values.get("price") for region, values in by_region.items() if not (region and variant.price)):
-        statuses |= dict.fromkeys(_PRICE_REASONS, True)
+        statuses |= dict.fromkeys(PRICE_UNLISTINGS, True)
+        if patched.awaits_regional_price and not patched.price:
+            patched = replace(patched, regions=tuple(each.region for each in patched.offers if each.price))
     return replace(
         patched,
         hidden_regions=tuple(hidden_regions),

@@ -100,6 +100,8 @@ class PatchBuilder:
         default_rows = [listing for listing in listings if not listing.region]
         fields = self._find_fields(_join_row_fields(default_rows or listings))
         values = _select_product_values(item, fields)
+        if stored and "attributes" in fields.product_names and fields.attribute_names:  # The object is null.
+            values["attributes"] = dict.fromkeys(dict(stored.attributes)) | values["attributes"]
         fallbacks = select_values(item, {*fields.fallback_names, "url"} - values.keys())
         if not default_rows:  # A regional row leaves the description to the default row, if there is one.
             attributes = {

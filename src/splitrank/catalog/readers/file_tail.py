@@ -61,14 +61,20 @@ class RowOrder:
     def lacks_tail(self, previous: FileTail, stored_hashes: NDArray[np.uint32], reduced_count: int) -> bool:
         """Whether the file ends at a row of the previous one, and lacks that file's later, stored rows.
 
-        It lacks a row of `reduced_count` stored products, which shows how often the shop omits one.
+        It lacks a row of `reduced_count` stored products, which shows how often the shop omits one. Each new
+        product after that row may replace a missing one.
         """
         tail = np.frombuffer(previous.row_keys, "<u8")
         if previous.columns_hash != self._columns_hash or not (len(tail) and len(self._stored_keys)):
             return False
-        is_present, last_key = np.isin(tail, np.asarray(self._keys)), self._stored_keys[-1]
-        if is_present[-1]:
+        is_present, hashes = np.isin(tail, np.asarray(self._keys)), self._stored_keys >> np.uint64(32)
+        known_indexes = np.flatnonzero(np.isin(hashes, stored_hashes))
+        if is_present[-1] or not len(known_indexes):
             return False
+        last_key, new_count = (
+            self._stored_keys[known_indexes[-1]],
+            len(np.unique(hashes[known_indexes[-1] + 1 :])),
+        )
         if last_key in tail:
             is_later = np.arange(len(tail)) > np.flatnonzero(tail == last_key)[0]
             if np.isin(tail[is_later], self._stored_keys).any():  # The rows are in another order.
@@ -85,10 +91,8 @@ class RowOrder:
             missing_keys = tail
         else:
             return False
-        missing_hashes = missing_keys >> np.uint64(32)
-        return last_key >> np.uint64(32) in stored_hashes and bool(
-            np.isin(missing_hashes, stored_hashes).any()
-        )
+        missing_hashes = np.unique(missing_keys >> np.uint64(32))
+        return bool(np.isin(missing_hashes, stored_hashes).sum() > new_count)
 
 
 def join_row_orders(parts: Sequence[RowOrder]) -> RowOrder:

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers import flat, merchant_xml
@@ -133,6 +134,12 @@ class CatalogFile:
         return [
             each for each in self.list_unlisted_ids() if not self.patch_builder.create_removal_patch(each)
         ]
+
+    def record_drafts(self, layout: FileLayout) -> FileLayout:
+        """Return `layout` with the products that this partial file unpublishes. No draft is stored."""
+        if not (item_ids := self.list_removed_ids()):
+            return layout
+        return layout.add_drafts(item_ids, self.summarize().list_status_columns())
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:
         warnings = self.summarize().list_warnings(is_partial=is_partial)
@@ -364,7 +371,13 @@ def _create_catalog(
     header_code = context.find_header_currency()
     currencies = ({"": header_code} if header_code else {}) | dict(options.currencies)
     price_table = PriceTable(options.decimal_separator, currencies, evidence)
-    products = fold_listings(listings, price_table, context.times.current_time, context.dropped_values)
+    products = fold_listings(
+        listings,
+        price_table,
+        context.times.current_time,
+        context.dropped_values,
+        checks_parent_rows="item_group_id" not in options.columns,
+    )
     return CatalogFile(
         path=path,
         format=context.format,

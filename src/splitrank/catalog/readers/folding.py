@@ -1,5 +1,6 @@
 """How the listings of variants and regions fold into products."""
 
+import re
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -15,6 +16,7 @@ from splitrank.catalog.validation import check_variant_count, clean_skus
 from splitrank.catalog.variants import fold_variants, select_values
 
 _LISTED = (None, Exclusion.OUT_OF_STOCK)
+_WORD = re.compile(r"\w{2,}")
 
 
 class Variant(NamedTuple):
@@ -42,7 +44,12 @@ class Products:
 
 
 def fold_listings(
-    listings: Iterable[Listing], price_table: PriceTable, unix_time: float, dropped_values: DroppedValues
+    listings: Iterable[Listing],
+    price_table: PriceTable,
+    unix_time: float,
+    dropped_values: DroppedValues,
+    *,
+    checks_parent_rows: bool,
 ) -> Products:
     first_listings: dict[str, Listing] = {}
     groups: dict[str, list[Listing]] = {}  # Not of products with one plain row, which saves a list per item.
@@ -83,6 +90,8 @@ def fold_listings(
         group = groups.pop(item_id, [listing])
         check_variant_count(item_id, len({each.row_id or id(each) for each in group if each.is_variant}))
         parents, variants = _split_group(_merge_rows(group))
+        if checks_parent_rows and parents and item_id.isdecimal():
+            _check_parent_row(parents[0], [each for each in variants if each.has_parent])
         excluded_variants = [each for each in variants if each.exclusion not in _LISTED]
         if exclusion := next((each.exclusion for each in parents if each.exclusion not in _LISTED), None):
             products.exclusions[item_id] = exclusion
@@ -176,6 +185,23 @@ def _split_group(group: list[Listing]) -> tuple[list[Listing], list[Listing]]:
             if each.region
         ]
     return sorted(parents, key=lambda listing: bool(listing.region)), variants
+
+
+def _check_parent_row(parent: Listing, variants: Sequence[Listing]) -> None:
+    """Refuse a row that looks like another product. Offers and groups are often numbered separately."""
+    titles, prices = ({getattr(each.item, name).strip() for each in variants} for name in ("title", "price"))
+    price, title = parent.item.price.strip(), parent.item.title
+    if not (variants and title and _is_price(price) and all(titles) and all(prices)) or price in prices:
+        return
+    words = [{*_WORD.findall(each.casefold())} for each in titles]
+    text, own_words = " ".join(titles).casefold(), _WORD.findall(title.casefold())
+    # Titles without a common word, such as "Red" and "Blue", are option values.
+    if set.intersection(*words) and not any(word in text for word in own_words):
+        raise CatalogError(
+            f"line {parent.line_number}: {title[:80]!r} has no item_group_id, and its identifier"
+            f" {parent.item.item_id[:80]} is the item_group_id of {min(titles)[:80]!r}; give it an"
+            " item_group_id of its own, or pass --column item_group_id=NAME if it describes that group"
+        )
 
 
 def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Listing]:

@@ -41,7 +41,7 @@ def read_partial_catalog(
     items = catalog.items + catalog.unavailable_items
     stored_items = {item.item_id: item for item in find_items({item.item_id for item in items})}
     catalog = dataclasses.replace(catalog, stored_items=stored_items)
-    if layout.status_columns and _has_same_source(catalog, layout):
+    if layout.status_columns or layout.draft_columns:
         catalog = _skip_drafts(catalog, layout)
         items = catalog.items + catalog.unavailable_items
     if not options.allows_similar_ids:
@@ -162,13 +162,17 @@ def _has_same_source(catalog: CatalogFile, layout: FileLayout) -> bool:
 def _skip_drafts(catalog: CatalogFile, layout: FileLayout) -> CatalogFile:
     """Leave out the products that are not stored and lack a status. The shop's files list its drafts too."""
     missing_names: dict[str, str] = {}  # By `item_id`.
+    import_columns = layout.status_columns if _has_same_source(catalog, layout) else ()
     for item in catalog.items + catalog.unavailable_items:
         stored = catalog.stored_items.get(item.item_id)
         # A stored variant keeps its own status.
         names_variants = catalog.format not in SHOP_FORMATS and item.skus
         if has_description(item) and not (stored and (stored.has_listed_variant or names_variants)):
             fields = catalog.patch_builder.list_reader_fields(item)
-            if names := [name for field, name in layout.status_columns if field not in fields]:
+            names = [name for field, name in import_columns if field not in fields]
+            if layout.may_be_draft(item.item_id) and fields.isdisjoint(dict(layout.draft_columns)):
+                names += [name for _, name in layout.draft_columns]
+            if names:
                 missing_names[item.item_id] = names[0]
     return dataclasses.replace(
         _drop_items(catalog, missing_names),

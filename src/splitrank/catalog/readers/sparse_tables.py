@@ -66,13 +66,15 @@ def record_row_fields(
                 if not (cells[index] or cells[index] is ABSENT_CELL)
             ]
             for path in sorted(null_paths, reverse=True):
+                inner_fields = {field for field in indexes if field.startswith(f"{path}.")}
                 # Another key, such as `rating`, may state a value within the null object.
-                if any(cells[index] for field, index in indexes.items() if field.startswith(f"{path}.")):
-                    continue
+                stated_fields = {field for field in inner_fields if cells[indexes[field]]}
+                if stated_fields and path == "offers":
+                    name = context.columns[min(stated_fields)]
+                    raise CatalogError(f"line {line_number}: offers is null, but {name!r} has a value")
                 cleared_fields = {f"{path}.{name}" for name in _OFFER_FIELDS} if "." in path else {path}
-                fields = (
-                    frozenset(each for each in fields if not each.startswith(f"{path}.")) | cleared_fields
-                )
+                kept_fields = (each for each in fields if not each.startswith(f"{path}."))
+                fields = frozenset((*kept_fields, *stated_fields, *cleared_fields))
             context.row_fields = known_fields.setdefault(fields, fields)
         elif missing_fields := indexes.keys() - fields:
             name = context.columns[min(missing_fields)]

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from splitrank.catalog.file_layout import FileLayout, FileTail
+from splitrank.catalog.file_layout import FileLayout, FileTail, StatusColumns
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.products.descriptions import PARENT_FIELDS
 from splitrank.catalog.readers import flat
@@ -95,14 +95,17 @@ class FileSummary:
             has_parent_rows=2 * parents["row"] > parents["group"],
             has_parent_prices=parents["price"] > 0,
             parent_fields=tuple(name for name in PARENT_FIELDS if 0 < parents[name] == parents["group"]),
-            status_columns=tuple(
-                (field, name)
-                for field, name in self.columns.items()
-                if field in _STATUS_FIELDS or (field == "expiration_date" and self.counts["expired"])
-            ),
+            status_columns=self.list_status_columns(),
             lacks_prices=2 * self.counts["priced"] < self.counts["all"],
             sparse_fields=sparse_fields,
             tail=tail,
+        )
+
+    def list_status_columns(self) -> StatusColumns:
+        return tuple(
+            (field, name)
+            for field, name in self.columns.items()
+            if field in _STATUS_FIELDS or (field == "expiration_date" and self.counts["expired"])
         )
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:

@@ -1,0 +1,11 @@
+# A null object beside one of its values cleared nothing
+
+**Found by** a review of the file readers.
+
+**Symptom.** An update with `"attributes": null` and `"rating": 4.8` kept the other attributes. A null offer beside a mapped column of that offer did likewise.
+
+**Cause.** A patch cannot both clear and set an object, so the reader dropped the null.
+
+**Fix.** The patch clears each stored attribute, or each other field of that offer. `"offers": null` beside a column of an offer is refused.
+
+**Test.** `test_null_object_beside_one_of_its_values_clears_the_others`.
