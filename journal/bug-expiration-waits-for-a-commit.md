@@ -16,6 +16,6 @@ A new table has each region's end of an offer. Without it, as in a catalog of 0.
 | A shorter lease | It does nothing in an outage |
 
 **Cost.** A worker scans the dates once a second. If it has added rows, it discards its encoded libraries at the next head. Neither was measured. A changed date resends that item's availability.
-A tile outside the library that a device got at the same revision stays until the commit, or until the tile expires.
+Devices [now get the dates too](bug-offline-device-shows-expired-product.md), which covers the tiles outside the library.
 
 **Tests.** `tests/candidates/test_expired_offers.py`.

@@ -1,18 +1,27 @@
-# An offline device shows an expired product
+# An offline device showed an expired product
 
 **Found by** reading, and confirmed in process.
 
-**Symptom.** A device that has not synced since a product's `expiration_date` still shows it. The next sync removes it.
+**Symptom.** A device that had not synced since a product's `expiration_date` still showed it. In an outage, a tile outside the library also outlasted its expiration, because no later revision reported it.
 
-**Cause.** No response has the date. A price schedule follows the expiry of single variants, but cannot end the product.
+**Cause.** No response had the date.
 
-**Open.** These designs were compared by reading the code, and none was built.
+**Fix.** An offer's end travels with its price: in tables, beside rows and inline items, in moved offers, personal slates and product pages. A change of the date counts as a change of the price for the
+library, but not for the list of withdrawals, unless the new date is within a day. Both SDKs mask expired rows when they rank, and leave the installed library unchanged, so that no download of an image shows when they did.
 
-| Design | Obstacle |
+| Design | Result |
 |---|---|
-| A last entry of the price schedule that ends the product | Each change of the date becomes a change of price, which removes the item's tiles outside the library. A feed that moves all dates each night would do that to every item. A node of 0.5.0 also changes a simple product's date and price without its schedule, so a mixed cluster would leave a wrong one |
-| The gateway adds that entry when it reads a row | A later date causes no new price row, so the device keeps the old one. With moving dates, its whole library would expire while the products are on sale |
-| Only products with variants, whose schedules are rewritten anyway | Safe, but it leaves every simple product |
-| A column of dates that travels with the availability | The right design. It needs a new column in tables, rows, packs and compact responses, and in both SDKs' storage |
+| A last entry of the price schedule | Rejected on paper. Released apps would show the item without a price, and a schedule may already be full |
+| A column that travels with the availability | Rejected on paper. Slot lists and restocked blocks have no room for a value, so each would need a second form |
+| A list of the near dates in each response | Rejected on paper. It costs every sync bytes, and misses a device that is offline for longer |
+| **A column that travels with the price** | Chosen. Released apps ignore it. They refuse a further field of a personal slate, so there it poses as the schedule of an unused number |
 
-**Test.** `test_offline_device_omits_a_product_after_its_expiration_date` in `tests/open_bugs/test_device_lacks_catalog_facts.py`.
+A gateway of 0.5.0 sends no row when a date moves, which would leave a device with the earlier one. A device therefore ignores a date that its latest sync has outlived by a minute.
+
+**Cost.** A catalog without dates has the same responses, and one test of a length for each inline item. An item with a date takes the table form of a price, also when only its stock changes.
+A feed that moves every date each night thus resends every price: in one trial with 8,000 items, 12 KB over two syncs instead of 0.1 KB, and the first hid 6 of 32 blocks.
+A catalog that 0.5.0 wrote sends an item's date once that item's availability or date is written again.
+
+**A related limit.** TypeScript refused a response with over 1,024 schedules or lists of SKU codes for its rows, which may have 3.5 MB. It now accepts 131,072, and decodes them in linear time.
+
+**Test.** `tests/device/test_expirations.py`, and the vectors `identities`, `compact_syncs` and `personal_slates`.

@@ -10,7 +10,7 @@
 
 **Cost.** One more table lookup for the SKUs of a change.
 
-**Open.** If the item is removed after the product was added, the SKU is missing until the next compaction of the whole catalog. By reading, so it is if another part of a large import
-removes the item. A fix must rewrite other products' displays in the removal's commit. `tests/open_bugs/test_device_lacks_catalog_facts.py` shows the first case.
+**The other order.** If the item was removed after the product was added, or by another part of a large import, the SKU was missing until the next compaction. A commit now looks up its removed
+identifiers among the SKUs, and rewrites their owners' displays. A list that has only codes still waits for the compaction. That costs a commit with removals two binary searches for each of them.
 
-**Test.** `test_sku_that_was_a_removed_identifier_names_its_new_product` in `tests/device/test_product_identity.py`.
+**Test.** `test_sku_that_was_a_removed_identifier_names_its_new_product` and `test_sku_names_its_product_once_the_item_with_that_identifier_is_removed` in `tests/device/test_product_identity.py`.

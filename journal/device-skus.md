@@ -26,7 +26,7 @@ would have halved the library of a shop with UUIDs. So the encoder takes entries
 shrink the library by a tenth, and random ones by a third. The download stays within its budget, and a catalog without SKUs has the same bytes as before.
 
 A device compares 32-bit codes. With 100,000 SKUs, a name that it does not hold matches a wrong product once in 43,000 calls, and that product is then left out or counts as viewed.
-With 24 bits it would be once in 170. [Now the text confirms the code](product-identity.md), wherever the list has text.
+With 24 bits it would be once in 170. [Now the text confirms the code](product-identity.md), and [a list has text wherever that fits](bug-sku-code-hides-product.md).
 
 ## Where the list travels
 

@@ -42,8 +42,8 @@ def measure_bytes(displays):
 def compare_codings(items):
     plain = [get_display_fields(item)._replace(sku_list=" ".join(item.skus)) for item in items]
     sizes = {"whole SKUs": measure_bytes(plain)}
-    for name, limit in ("entries", 1000), ("codes", 0), ("chosen", sku_lists._MAX_TEXT_LENGTH_PER_SKU):
-        with patch.object(sku_lists, "_MAX_TEXT_LENGTH_PER_SKU", limit):
+    for name, limit in ("entries", sku_lists._MAX_DECODED_LENGTH), ("codes", 0):
+        with patch.object(sku_lists, "_MAX_DECODED_LENGTH", limit):
             sizes[name] = measure_bytes(list(map(get_display_fields, items)))
     return sizes
 

@@ -24,7 +24,14 @@ from splitrank.protocol.compression import deflate
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError, read_single_frame
 from splitrank.protocol.integers import encode_rice_list, encode_slot_list
-from splitrank.protocol.messages import Offers, PackReference, PriceSchedule, SlateGroup, SyncResponse
+from splitrank.protocol.messages import (
+    OfferEnd,
+    Offers,
+    PackReference,
+    PriceSchedule,
+    SlateGroup,
+    SyncResponse,
+)
 from splitrank.protocol.rows import encode_items, encode_rows
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.tables import DERIVED_BUCKETS, NO_SLOT, PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
@@ -126,13 +133,16 @@ def generate_mutated_changes(count):
 def create_schedule_steps(changes):
     """The states are described at time 0, so only the first two entries of `schedule` apply."""
 
-    def encode_prices(schedules):
-        table = create_overlay([0, 2], prices=["8", "9"], price_schedules=schedules)
+    def encode_prices(schedules, **columns):
+        table = create_overlay([0, 2], prices=["8", "9"], price_schedules=schedules, **columns)
         return encode_response(offers=(Offers(table=read_single_frame(encode_table(table))),))
 
     schedule = "0 1 EUR   ;0 7.50 GBP 6.25  9;5 3 EUR   ;"
     fields = tuple(PriceSchedule(item_number, schedule) for item_number in (0, 20, 30))
+    ends = tuple(OfferEnd(item_number, 2**32 - 1) for item_number in (0, 20, 30))
     return [
+        ("end in a table", encode_prices(None, offer_ends=np.array([2**32 - 1, 0]))),
+        ("ends of rows and inline items", encode_response(**changes, offer_ends=ends)),
         ("schedule in a table", encode_prices([schedule, ""])),
         ("price without a schedule", encode_prices(None)),
         ("schedules of rows and inline items", encode_response(**changes, price_schedules=fields)),

@@ -28,6 +28,7 @@ class Row(NamedTuple):
     attributes: tuple[tuple[str, str], ...] = ()
     is_available: bool = True
     related_slots: tuple[int, ...] = ()
+    offer_end: int = 0
 
 
 class Scenario(NamedTuple):
@@ -211,6 +212,30 @@ SCENARIOS = {
             ["get_next_tiles", "", 1],
         ],
     ),
+    "expirations": Scenario(
+        [
+            Row("x", offer_end=START_TIME + 100),
+            Row("y", offer_end=START_TIME + 200),
+            Row("z", offer_end=START_TIME - 1000),  # The response shows that this date has been moved.
+        ],
+        [
+            ["set_related_items", [_describe_lamp(900, offer_end=START_TIME + 100)]],
+            _LIST_FEED,
+            ["advance_clock", 110],
+            ["refresh_tiles"],
+            *_list_surface_calls({}),
+            ["start_session"],
+            [
+                "set_related_items",
+                [
+                    _describe_lamp(901, offer_end=START_TIME + 100),
+                    _describe_lamp(902, popularity=9, offer_end=START_TIME + 200),
+                ],
+            ],
+            ["advance_clock", 110],
+            _LIST_FEED,
+        ],
+    ),
     "campaign periods": Scenario(
         [Row("mug")],
         [
@@ -252,6 +277,7 @@ def _create_body(create_response, rows, **fields):
         prices=["20"] * count,
         availabilities=np.array([row.is_available for row in rows], np.uint8),
         related_slots=np.array(related_slots, np.uint16),
+        offer_ends=np.array([row.offer_end for row in rows], np.uint32),
     )
     return create_response(model, [table], block_count=2, **fields).hex()
 

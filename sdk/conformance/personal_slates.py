@@ -9,10 +9,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from fixtures.scripted_gateway import DICTIONARY, VirtualPhone, create_items, create_overlay
+from fixtures.scripted_gateway import DICTIONARY, START_TIME, VirtualPhone, create_items, create_overlay
 from splitrank.model.weights import create_starting_weights, encode_weights
 from splitrank.protocol.messages import PriceSchedule
-from splitrank.protocol.personal_slates import PersonalSlate, format_personal_slate
+from splitrank.protocol.personal_slates import PersonalSlate, create_end_schedule, format_personal_slate
 from splitrank.protocol.rows import encode_rows
 
 _FIRST_NUMBER, _ITEM_COUNT = 230, 300  # The library has the first 26, and an inline group three more.
@@ -55,6 +55,7 @@ def create_personal_slate_case(create_response):
                 PriceSchedule(235, "9 3.33 EUR   ;"),
                 PriceSchedule(277, "9 4.44 EUR   ;"),
                 PriceSchedule(281, "9 5.55 EUR   ;"),
+                *(create_end_schedule(item_number, START_TIME - 10) for item_number in range(264, 276)),
             ),
             "scores": bytes(255 - index // 2 for index in range(_ITEM_COUNT)),
         }

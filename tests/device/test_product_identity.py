@@ -42,6 +42,7 @@ EXPECTED_RESULTS = {
     "marks": [{"mug", "7"}],
     "hidden outside the library": [["lamp-900"], ["mug", "lamp-900-M", "lamp-900"], ["lamp-900"]],
     "campaign periods": [[*LAMPS[:2], *LAMPS[3:5]], {*LAMPS[5:7], "mug"}],
+    "expirations": [{"lamp-900", "x", "y", "z"}, {"y", "z"}, {"y", "z"}, {"z"}],
     "orders in the token": [{"lamp-900", "x", "y"}, {"y"}],
 }
 
@@ -179,3 +180,25 @@ def test_sku_that_was_a_removed_identifier_names_its_new_product(is_one_change):
     assert sorted(list_ids(phone.device.get_next_tiles(9))) == ["item-2", "item-3"]
     phone.device.record_order("item-1")
     assert list_ids(phone.device.open_surface("all").get_next_tiles(9)) == ["item-2"]
+
+
+@pytest.mark.parametrize("prefix", ["", "9b1deb4d-3b7d-4bad-9bdd-"])
+def test_unknown_name_with_the_code_of_a_long_sku_hides_nothing(prefix):
+    sku, name = prefix + "8a9e0b75eccc318e", prefix + "c4c2e7143c8d44b7"  # They have one CRC-32.
+    phone = open_phone(LocalCatalog([create_item(0, skus=(sku,)), create_item(1)]))
+    phone.device.hide_item(name)
+    assert sorted(list_ids(phone.device.get_next_tiles(9))) == ["item-0", "item-1"]
+
+
+@pytest.mark.parametrize("other_skus", [(), ("a", "z")])
+@pytest.mark.parametrize("is_added_again", [False, True])
+def test_sku_names_its_product_once_the_item_with_that_identifier_is_removed(other_skus, is_added_again):
+    catalog = LocalCatalog(create_items(2))
+    catalog.apply_changes([create_item(2, skus=tuple(sorted(("item-0", *other_skus))))])
+    phone = open_phone(catalog)
+    catalog.apply_changes([], ["item-0"])
+    catalog.apply_changes([create_item(0)] if is_added_again else [])
+    phone.sync_again()
+    phone.device.record_order("item-0")
+    expected = ["item-1", "item-2"] if is_added_again else ["item-1"]
+    assert sorted(list_ids(phone.device.get_next_tiles(9))) == expected

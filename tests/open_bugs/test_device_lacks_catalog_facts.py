@@ -1,11 +1,12 @@
 """Wrong or missing tiles that follow from what a response omits."""
 
+from random import Random
+
 import msgspec
 import pytest
 
 from fixtures.catalog import create_item, create_items
 from fixtures.catalog_phone import CatalogPhone
-from fixtures.scripted_gateway import START_TIME
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
@@ -23,19 +24,15 @@ def list_next_ids(phone):
     return sorted(tile.item_id for tile in phone.device.get_next_tiles(9))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list of long, unrelated SKUs has only codes")
-def test_unknown_name_with_the_code_of_a_long_sku_hides_nothing():
-    phone = open_phone(LocalCatalog([create_item(0, skus=COLLIDING_SKUS[:1]), create_item(1)]))
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SKUs that exceed the display fields have only codes"
+)
+def test_unknown_name_with_the_code_of_one_of_300_long_skus_hides_nothing():
+    random = Random(0)
+    skus = sorted([COLLIDING_SKUS[0], *(random.randbytes(8).hex() for _ in range(299))])
+    phone = open_phone(LocalCatalog([create_item(0, skus=tuple(skus)), create_item(1)]))
     phone.device.hide_item(COLLIDING_SKUS[1])
     assert list_next_ids(phone) == ["item-0", "item-1"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="devices receive no expiration dates")
-def test_offline_device_omits_a_product_after_its_expiration_date():
-    phone = open_phone(LocalCatalog([create_item(0, expiration_date=START_TIME + 100), create_item(1)]))
-    phone.answer = lambda *_: None
-    phone.run_for(200)
-    assert list_next_ids(phone) == ["item-1"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response lists at most 8,256 changed items")
@@ -47,13 +44,3 @@ def test_unchanged_tile_outside_the_library_survives_9000_price_changes():
     catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.01"}) for index in range(1100, 10_100)])
     phone.sync_again()
     assert phone.device.refresh_tile(tile)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal rewrites no other item's SKUs")
-def test_sku_names_its_product_once_the_item_with_that_identifier_is_removed():
-    catalog = LocalCatalog(create_items(2))
-    catalog.apply_changes([create_item(2, skus=("item-0",))])
-    catalog.apply_changes([], ["item-0"])
-    phone = open_phone(catalog)
-    phone.device.record_order("item-0")
-    assert list_next_ids(phone) == ["item-1"]

@@ -10,7 +10,12 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.fields import encode_price_schedule, encode_sku_codes, list_offsets
+from splitrank.candidates.fields import (
+    encode_offer_end,
+    encode_price_schedule,
+    encode_sku_codes,
+    list_offsets,
+)
 from splitrank.candidates.frames import Change, FrameEncoder
 from splitrank.candidates.steps import DETAIL_CHANGES, LibraryStep
 from splitrank.compilation.integers import MAX_INT64
@@ -38,7 +43,7 @@ DETAIL_LOG = define_record(
     indexes=SPAN,
     content=SPAN,
     offsets=SPAN,  # Of each row in `content`, and then of its end.
-    schedules=SPAN,  # The `price_schedules` and `sku_codes` fields of the rows.
+    schedules=SPAN,  # The `price_schedules`, `offer_ends` and `sku_codes` fields of the rows.
     total_offsets=SPAN,  # Each of `offsets` plus the row's offset in `schedules`.
 )
 
@@ -59,6 +64,9 @@ def _encode_scheduled_rows(table: ItemTable) -> list[tuple[bytes, bytes]]:
     if table.price_schedules and table.attributes is not None:
         item_numbers = table.attributes["item_number"].tolist()
         fields = list(map(encode_price_schedule, item_numbers, table.price_schedules))
+    if table.offer_ends is not None and table.attributes is not None:
+        ends = map(encode_offer_end, table.attributes["item_number"].tolist(), table.offer_ends.tolist())
+        fields = [schedule + end for schedule, end in zip(fields, ends, strict=True)]
     if table.displays and table.slots is not None:
         displays = list(table.displays)
         for index, slot in enumerate(table.slots.tolist()):

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from splitrank.compilation.buffers import LENGTH_DELIMITED
 from splitrank.protocol.integers import encode_varint
-from splitrank.protocol.messages import PriceSchedule, SkuCodes, SyncResponse
+from splitrank.protocol.messages import OfferEnd, PriceSchedule, SkuCodes, SyncResponse
 from splitrank.protocol.wire import MESSAGE_CLASSES, encode_fields
 
 
@@ -30,6 +30,11 @@ def encode_price_schedule(item_number: int, schedule: str) -> bytes:
     if not schedule:
         return b""
     return encode_fields(SyncResponse, price_schedules=(PriceSchedule(item_number, schedule),))
+
+
+def encode_offer_end(item_number: int, time: int) -> bytes:
+    """Return the field that accompanies a row or an inline item."""
+    return encode_fields(SyncResponse, offer_ends=(OfferEnd(item_number, time),)) if time else b""
 
 
 def encode_sku_codes(slot: int, digits: bytes) -> bytes:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.edits import read_edits
+from splitrank.catalog.expired_offers import OFFER_ENDS, read_end_revisions, read_offer_ends
 from splitrank.catalog.segments import TableChain
 from splitrank.catalog.sku_codes import read_displays
 from splitrank.catalog.view import (
@@ -48,7 +49,15 @@ from splitrank.protocol.tables import (
 from splitrank.protocol.wire import parse_message
 
 _ROW_BYTES = 32
-_OFFER_FIELDS = "availabilities", "prices", "currencies", "sale_prices", "sale_periods", "price_schedules"
+_OFFER_FIELDS = (
+    "availabilities",
+    "prices",
+    "currencies",
+    "sale_prices",
+    "sale_periods",
+    "price_schedules",
+    "offer_ends",
+)
 # A pack, or the first blocks together, have SKU codes as far as their display fields fit this size.
 _MAX_TEXT_BYTES = 3_000_000
 _EMPTY_DISPLAY = PLAIN_PREFIX + b"\t" * 6
@@ -65,7 +74,7 @@ class Change(IntEnum):
 
     ITEM = 0  # The slot's item, or its description.
     AVAILABILITY = 1
-    PRICE = 2
+    PRICE = 2  # Or the end of the offer, which travels with it.
     PRIORS = 3
     RELATED = 4
     LOST_RELATIVE = 5
@@ -203,8 +212,12 @@ class FrameEncoder:
 
     def list_regional_changes(self) -> list[Change]:
         """Return those in which this region may differ from the default one, if it has the same plan."""
-        changes = Change.AVAILABILITY, Change.PRICE
-        return [change for change in changes if self.view.get_chain("".join(self._sources[change])).tables]
+        prefixes = {Change.AVAILABILITY: [AVAILABILITIES], Change.PRICE: [PRICES, OFFER_ENDS]}
+        return [
+            change
+            for change, names in prefixes.items()
+            if any(self.view.get_chain(name + self.region).tables for name in names)
+        ]
 
     def read_slot_revisions(
         self,
@@ -234,6 +247,8 @@ class FrameEncoder:
         if suffix:
             overrides = self.view.get_chain(name + suffix).get_rows(item_numbers, _REGIONAL_REVISION_DTYPE)
             values = np.maximum(values * ~overrides["is_set"], overrides["revision"])
+        if change == Change.PRICE:
+            values = np.maximum(values, read_end_revisions(self.view, self.region, item_numbers))
         return np.maximum(values, assignments) if change == Change.ITEM else values
 
     def encode_block(self, block_index: int, count: int = 1) -> Frames:
@@ -395,6 +410,7 @@ class FrameEncoder:
         if "sale_prices" in columns:
             columns["sale_periods"] = rows[["start", "end"]]
         columns["price_schedules"] = self.view.get_price_schedules(self.region, item_numbers)
+        columns["offer_ends"] = read_offer_ends(self.view, self.region, item_numbers)
         return columns
 
     def _get_related_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:

@@ -7,7 +7,13 @@ from typing import Annotated
 from weakref import WeakKeyDictionary
 
 from splitrank.candidates.frames import FrameEncoder, Plan
-from splitrank.candidates.item_rows import CATALOG, describe_catalog, get_availability, write_item
+from splitrank.candidates.item_rows import (
+    CATALOG,
+    describe_catalog,
+    get_availability,
+    get_offer_end,
+    write_item,
+)
 from splitrank.candidates.rice_lists import write_short_slot_field
 from splitrank.candidates.table_records import (
     KEY_INDEX,
@@ -53,9 +59,12 @@ def _get_field_numbers(message_name: str, *names: str) -> list[int]:
     return [MESSAGE_CLASSES[message_name].DESCRIPTOR.fields_by_name[name].number for name in names]
 
 
-_GROUPS, _SCHEDULES = _get_field_numbers("SyncResponse", "groups", "price_schedules")
+_GROUPS, _SCHEDULES, _OFFER_ENDS = _get_field_numbers(
+    "SyncResponse", "groups", "price_schedules", "offer_ends"
+)
 _SCORE, _SLOTS, _ITEMS = _get_field_numbers("SlateGroup", "score", "slots", "items")
 _ITEM_NUMBER, _SCHEDULE = _get_field_numbers("PriceSchedule", "item_number", "schedule")
+_END_ITEM_NUMBER, _END_TIME = _get_field_numbers("OfferEnd", "item_number", "time")
 
 _PLAN = define_record(index=SPAN, slots=SPAN)
 ITEM_SOURCE = define_record(
@@ -124,8 +133,18 @@ def _write_price_schedule(writer: Fields, catalog: Fields, item_number: int) -> 
 
 
 @kernel
+def _write_offer_end(writer: Fields, catalog: Fields, item_number: int) -> None:
+    time = get_offer_end(catalog, item_number)
+    if time:
+        field_start = writer.end
+        write_integer_field(writer, _END_ITEM_NUMBER, item_number)
+        write_integer_field(writer, _END_TIME, time)
+        _insert_prefix(writer, field_start, _OFFER_ENDS, 0)
+
+
+@kernel
 def _write_inline_group(writer: Fields, source: Fields, count: int, score: int) -> None:
-    """Write as many of the first `count` items as fit MAX_INLINE_GROUP_BYTES with their price schedules."""
+    """Write as many of the first `count` items as fit MAX_INLINE_GROUP_BYTES with their other fields."""
     catalog, start = view_array(source.catalog, CATALOG)[0], writer.end
     while count:
         for index in range(count):
@@ -134,6 +153,7 @@ def _write_inline_group(writer: Fields, source: Fields, count: int, score: int) 
         _insert_prefix(writer, start, _GROUPS, 0)
         for index in range(count):
             _write_price_schedule(writer, catalog, int(source.item_numbers[index]))
+            _write_offer_end(writer, catalog, int(source.item_numbers[index]))
         if writer.end - start <= MAX_INLINE_GROUP_BYTES:
             return
         count, writer.end = count * MAX_INLINE_GROUP_BYTES // (writer.end - start), start

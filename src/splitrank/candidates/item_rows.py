@@ -13,8 +13,10 @@ from splitrank.candidates.table_records import (
     prefetch_value,
     read_integer,
 )
+from splitrank.catalog.expired_offers import OFFER_ENDS
 from splitrank.catalog.view import (
     AVAILABILITIES,
+    EXPIRATIONS,
     ITEMS,
     POPULARITY_OFFSETS,
     PRICES,
@@ -37,6 +39,7 @@ from splitrank.compilation.memory import (
     UINT8,
     Fields,
     Record,
+    Span,
     define_record,
     prefetch_element,
     view_array,
@@ -49,13 +52,16 @@ _MAX_SHORT_PRICE_LENGTH = 10
 _CACHE_LINE_BYTES = 64
 _NARROW_CODES = np.array([NARROW_LEVELS.find(f"{level:x}") for level in range(16)])  # -1 for another level.
 
-# Each but `codes` refers to a CHAIN.
+# Each refers to a CHAIN.
+_DATES = define_record(next_dates=SPAN, ends=SPAN, regional_ends=SPAN, regional_availabilities=SPAN)
+# Likewise, except for the last two. `dates` is empty unless an item may expire.
 CATALOG = define_record(
     **dict.fromkeys(
         ("availabilities", "descriptions", "priors", "popularity_offsets", "vectors", "prices", "schedules"),
         SPAN,
     ),
     codes=SPAN,
+    dates=SPAN,
 )
 
 
@@ -71,6 +77,14 @@ def describe_catalog(view: CatalogView, region: str, feature_space: bytes) -> Re
         "schedules": (SCHEDULES, region),
     }
     records = {name: describe_chain(view, *names) for name, names in chains.items()}
+    if view.get_chain(EXPIRATIONS).tables:
+        records["dates"] = Record(
+            _DATES,
+            next_dates=describe_chain(view, EXPIRATIONS),
+            ends=describe_chain(view, OFFER_ENDS),
+            regional_ends=describe_chain(view, OFFER_ENDS + region),
+            regional_availabilities=describe_chain(view, AVAILABILITIES + region),
+        )
     return Record(CATALOG, codes=describe_codes(view.display_dictionary), **records)
 
 
@@ -79,6 +93,29 @@ def get_availability(catalog: Fields, item_number: int) -> int:
     table = find_table(catalog.availabilities, item_number)
     row = find_key(table.index, item_number)
     return read_integer(table.availability, row) if row >= 0 else Availability.HIDDEN.value
+
+
+@kernel
+def _read_time(chain: Span, item_number: int) -> int:
+    table = find_table(chain, item_number)
+    row = find_key(table.index, item_number)
+    return read_integer(table.time, row) if row >= 0 else 0
+
+
+@kernel
+def get_offer_end(catalog: Fields, item_number: int) -> int:
+    """Like `read_offer_ends`."""
+    if not catalog.dates.length:
+        return 0
+    dates = view_array(catalog.dates, _DATES)[0]
+    next_date = _read_time(dates.next_dates, item_number)
+    if not next_date:
+        return 0
+    table = find_table(dates.regional_availabilities, item_number)
+    row = find_key(table.index, item_number)
+    is_regional = row >= 0 and read_integer(table.is_set, row) != 0
+    time = _read_time(dates.regional_ends if is_regional else dates.ends, item_number)
+    return time if time >= next_date else 0
 
 
 @kernel

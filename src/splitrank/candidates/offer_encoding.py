@@ -3,7 +3,7 @@
 from typing import Annotated, Any, TypeAlias
 
 from splitrank.candidates.fields import OffersField, ResponseField
-from splitrank.candidates.item_rows import CATALOG, get_availability
+from splitrank.candidates.item_rows import CATALOG, get_availability, get_offer_end
 from splitrank.candidates.rice_lists import convert_to_gaps, write_rice_field
 from splitrank.candidates.table_records import find_key, find_table, locate_string, read_integer
 from splitrank.catalog.view import Availability
@@ -102,7 +102,7 @@ def _read_price(catalog: Fields, item_number: int) -> int:
         return _HIDDEN_ITEM
     table = find_table(catalog.schedules, item_number)
     row = find_key(table.index, item_number)
-    if row >= 0 and read_integer(table.length, row):
+    if (row >= 0 and read_integer(table.length, row)) or get_offer_end(catalog, item_number):
         return _IRREGULAR_PRICE
     table = find_table(catalog.prices, item_number)
     row = find_key(table.index, item_number)

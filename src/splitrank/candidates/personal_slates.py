@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from splitrank.candidates.frames import Plan
 from splitrank.candidates.item_rows import CATALOG, describe_catalog, get_availability, write_item
 from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.catalog.expired_offers import list_offer_ends
 from splitrank.catalog.product_pages import MAX_PAGE_ITEM_COUNT, list_related_pairs
 from splitrank.catalog.view import AVAILABILITIES, DEFAULT_REGION, ITEMS, PRICES, Availability, CatalogView
 from splitrank.compilation import entry_point
@@ -37,7 +38,7 @@ from splitrank.protocol.digests import compute_digest, compute_item_key
 from splitrank.protocol.displays import decode_item_id
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, PriceSchedule
-from splitrank.protocol.personal_slates import MAX_PERSONAL_ITEM_COUNT, PersonalSlate
+from splitrank.protocol.personal_slates import MAX_PERSONAL_ITEM_COUNT, PersonalSlate, create_end_schedule
 from splitrank.protocol.rows import RowItem, RowKind, encode_item
 from splitrank.protocol.tables import DERIVED_BUCKETS, VECTOR_SIZE
 
@@ -225,6 +226,11 @@ class SlateCatalog:
             is_changed = (self._item_revisions.take(numbers) > held_revision) & (held_revision < revision)
             slots, numbers, revision = slots[is_changed], numbers[is_changed], max(revision, held_revision)
         schedules = self.view.get_price_schedules(region, numbers) or [""] * len(numbers)
+        ends = list_offer_ends(self.view, region, numbers)
+        entries = (
+            *map(PriceSchedule, numbers.tolist(), schedules),
+            *map(create_end_schedule, numbers.tolist(), ends),
+        )
         slate = PersonalSlate(
             request_cursor=cursor,
             cursor=f"{digest}.{revision}.{row_count + len(slots)}",
@@ -235,10 +241,6 @@ class SlateCatalog:
             is_update=is_update,
             scores=b"" if is_update else scores,
             rows=self._encode_rows(region, slots, numbers),
-            price_schedules=tuple(
-                PriceSchedule(*each)
-                for each in zip(numbers.tolist(), schedules, strict=True)
-                if each[1] or is_update
-            ),
+            price_schedules=tuple(each for each in entries if each.schedule or is_update),
         )
         return slate, unknown_ids

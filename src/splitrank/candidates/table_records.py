@@ -37,7 +37,7 @@ COLUMN = define_record("item_size", "index_mask", values=SPAN)
 _COLUMN_NAMES = (
     *("is_set", "offset", "length", "availability", "references", "vector"),
     *("popularity", "typical_price_bucket", "popularity_offset", "category", "department", "brand"),
-    *("price", "currency", "sale_price", "start", "end"),
+    *("price", "currency", "sale_price", "start", "end", "time"),
 )
 TABLE = define_record(index=KEY_INDEX, content=SPAN, **dict.fromkeys(_COLUMN_NAMES, COLUMN))
 # Arrays of TABLE, newest first. `defaults` ends with an empty table.

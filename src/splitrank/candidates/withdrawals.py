@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from splitrank.candidates.fields import ResponseField
 from splitrank.candidates.layout import Fragment, Library, Request, Workspace
 from splitrank.candidates.rice_lists import write_short_slot_field
+from splitrank.catalog.expired_offers import read_end_revisions, read_offer_ends
 from splitrank.catalog.head import EPOCH_SHIFT
 from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import AVAILABILITIES, PRICES, REVISION_DTYPE, Availability, CatalogView
@@ -16,6 +17,7 @@ from splitrank.compilation.buffers import write_bytes, write_field_prefix, write
 from splitrank.compilation.fragments import require_fragment
 from splitrank.compilation.integers import bisect_right, get_integer
 from splitrank.compilation.memory import INT64, SPAN, UINT32, Fields, Record, define_record, view_array
+from splitrank.environment import get_unix_time
 from splitrank.protocol.integers import encode_rice_list
 from splitrank.protocol.messages import MAX_EARLIER_WITHDRAWAL_COUNT, MAX_WITHDRAWAL_COUNT, SyncResponse
 from splitrank.protocol.tables import compute_slot_gaps
@@ -23,6 +25,7 @@ from splitrank.protocol.wire import encode_fields
 
 ITEM_NUMBER_SIZE = 4
 _RICE_LIST_LEVEL = 2  # From this `protocol_level` on, a device reads `earlier_withdrawals`.
+_NEAR_END_SECONDS = 86_400  # Feeds move later dates every night, which must not withdraw every tile.
 _MINUTE_MODULUS = 2**16 - 1
 _MAX_RECENT_MINUTES = 6  # A device that has not synced for longer has only expired tiles.
 # The items from `latest_index` on fit `withdrawn_item_numbers`.
@@ -37,7 +40,7 @@ _MIN_RICE_COUNT = 4  # A shorter list would save nothing.
 
 
 class WithdrawalList:
-    """Every item whose price changed after a start revision, or that is unavailable after such a change."""
+    """Every item that was repriced, got a near end or became unavailable after a start revision."""
 
     def __init__(
         self,
@@ -88,6 +91,10 @@ class WithdrawalList:
         revisions = np.maximum(
             np.maximum(*row_revisions[:2]) * is_unavailable, np.maximum(*row_revisions[2:])
         )
+        if (ends := read_offer_ends(view, region, numbers)) is not None:
+            # An earlier tile lacks this date, and in an outage no later revision would report the expiration.
+            is_near = (ends > 0) & (ends < get_unix_time() + _NEAR_END_SECONDS)
+            revisions = np.maximum(revisions, read_end_revisions(view, region, numbers) * is_near)
         is_kept = ~np.isin(self._item_numbers, numbers)
         numbers = np.concatenate([self._item_numbers[is_kept], numbers])
         revisions = np.concatenate([self._revisions[1:][is_kept], revisions.astype(np.int64)])

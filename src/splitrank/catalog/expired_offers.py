@@ -52,6 +52,34 @@ def _read_end_times(view: CatalogView, region: str, item_numbers: ItemNumbers) -
     return times
 
 
+def read_offer_ends(view: CatalogView, region: str, item_numbers: ItemNumbers) -> NDArray[np.uint32] | None:
+    """Return the times at which the items expire in `region`, with 0 for never, or None if none does."""
+    if not view.get_chain(EXPIRATIONS).tables:
+        return None
+    next_dates, times, regional_times = (
+        view.get_chain(name).get_rows(item_numbers, EXPIRATION_DTYPE)["time"]
+        for name in (EXPIRATIONS, OFFER_ENDS, OFFER_ENDS + region)
+    )
+    is_regional = view.get_chain(AVAILABILITIES + region).get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"]
+    times = np.where(is_regional, regional_times, times)
+    times[(times < next_dates) | (next_dates == 0)] = 0  # Release 0.5.0 has changed the date since.
+    return times if times.any() else None
+
+
+def list_offer_ends(view: CatalogView, region: str, item_numbers: ItemNumbers) -> list[int]:
+    times = read_offer_ends(view, region, item_numbers)
+    return [0] * len(item_numbers) if times is None else list(times.tolist())
+
+
+def read_end_revisions(view: CatalogView, region: str, item_numbers: ItemNumbers) -> NDArray[np.uint64]:
+    """Return the revisions at which the results of `read_offer_ends` last may have changed."""
+    revisions = np.zeros(len(item_numbers), np.uint64)
+    for name in {OFFER_ENDS, OFFER_ENDS + region}:
+        if (chain := view.get_chain(name)).tables:
+            revisions = np.maximum(revisions, chain.get_rows(item_numbers, REVISION_DTYPE)["revision"])
+    return revisions
+
+
 def index_expired_offers(view: CatalogView, unix_time: float, first_revision: int, step: int = 1) -> Segment:
     """Return the rows of AVAILABILITIES that `unix_time` changes.
 

@@ -7,6 +7,7 @@ from operator import attrgetter, ne
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from splitrank.catalog.category_codes import index_category_codes
 from splitrank.catalog.demand import estimate_popularity
@@ -23,6 +24,7 @@ from splitrank.catalog.price_schedules import (
     select_regions,
 )
 from splitrank.catalog.related_items import find_sequence_items
+from splitrank.catalog.released_skus import find_released_skus
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals, match_stored_keys
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
 from splitrank.catalog.shop_vectors import index_sketches
@@ -51,6 +53,7 @@ from splitrank.catalog.view import (
     REMOVALS,
     SCHEDULES,
     SINGLE_KEY,
+    SKUS,
     VECTOR_DTYPE,
     VECTORS,
     Availability,
@@ -64,7 +67,7 @@ from splitrank.protocol.items import (
     compute_identifier_code,
     compute_price_bucket,
 )
-from splitrank.protocol.sku_lists import encode_sku_list
+from splitrank.protocol.sku_lists import decode_skus, encode_sku_list
 from splitrank.protocol.tables import PRIOR_DTYPE
 
 # A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 2.
@@ -96,9 +99,13 @@ def get_display_fields(item: CatalogItem, item_ids: Container[str] = ()) -> Disp
     display = DisplayFields(*_get_display_values(item))
     if not (skus := item.skus and [sku for sku in item.skus if sku != item.item_id and sku not in item_ids]):
         return display
-    texts = [*display[:6], *(text for pair in item.attributes for text in pair)]
+    return _set_skus(display, skus)
+
+
+def _set_skus(display: DisplayFields, skus: Sequence[str]) -> DisplayFields:
+    texts = [*display[:6], *(text for pair in display.attributes for text in pair)]
     free_bytes = MAX_ITEM_DISPLAY_BYTES - len(" ".join(texts).encode())
-    return display._replace(sku_list=encode_sku_list(item.item_id, skus, free_bytes))
+    return display._replace(sku_list=encode_sku_list(display.item_id, skus, free_bytes))
 
 
 def find_item_ids(view: CatalogView, entries: Iterable[SourceEntry]) -> set[str]:
@@ -167,17 +174,44 @@ def index_descriptions(
     for start in range(0, len(items), _BATCH_SIZE):
         fields = (get_display_fields(item, item_ids) for item in items[start : start + _BATCH_SIZE])
         displays += encode_displays(fields, dictionary)
-    segment = index_category_codes(item_numbers, (item.category for item in items))
+    return {
+        **index_category_codes(item_numbers, (item.category for item in items)),
+        **_index_displays(item_numbers, rows, displays),
+        KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
+    }
+
+
+def _index_displays(item_numbers: ItemNumbers, rows: NDArray[np.void], displays: list[bytes]) -> Segment:
+    segment = {}
     if indexes := [index for index, each in enumerate(displays) if each.startswith(EXTENSIBLE_PREFIX)]:
         codes = []
         for index in indexes:
             displays[index], digits = split_display(displays[index])
             codes.append(digits)
         segment[SKU_CODES] = create_table(item_numbers[indexes], None, codes)
-    return segment | {
-        ITEMS: create_table(item_numbers, rows, displays),
-        KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
-    }
+    return segment | {ITEMS: create_table(item_numbers, rows, displays)}
+
+
+def _add_released_skus(view: CatalogView, segment: Segment, revision: int) -> Segment:
+    """Return `segment` with the displays that gain a SKU by its removals, unless they have only codes."""
+    if REMOVALS not in segment or not (SKUS in segment or view.get_chain(SKUS).tables):
+        return segment
+    names = segment.keys() & {DICTIONARY, ITEMS, KEYS, REMOVALS, SKUS}
+    view = CatalogView([*view.segments, assign_revision({name: segment[name] for name in names}, revision)])
+    displays = {}
+    for item_number, added in find_released_skus(view, segment[REMOVALS].keys).items():
+        (content,) = view.get_chain(ITEMS).get_contents(np.array([item_number], np.uint32))
+        display = decode_display(content, view.display_dictionary)
+        if (skus := decode_skus(display.item_id, display.sku_list)) is not None:
+            displays[item_number] = _set_skus(display, sorted({*skus, *added} - {display.item_id}))
+    if not displays:
+        return segment
+    item_numbers = np.fromiter(displays, np.uint32)
+    rows = view.get_chain(ITEMS).get_rows(item_numbers, DESCRIPTION_DTYPE)
+    tables = _index_displays(item_numbers, rows, encode_displays(displays.values(), view.display_dictionary))
+    return segment | merge_segments(
+        [{name: segment[name] for name in segment.keys() & tables.keys()}, tables]
+    )
 
 
 def find_outdated_displays(
@@ -472,6 +506,7 @@ def finish_segment(view: CatalogView, segment: Segment, revision: int) -> Segmen
         stored = view.get_chain(PRIORS).get_rows(priors.keys, PRIOR_DTYPE)
         distances = [abs(stored[name].astype(np.int16) - column) for name, column in priors.columns.items()]
         segment = segment | {PRIORS: priors.select_rows(np.maximum(*distances) >= MIN_PRIOR_CHANGE)}
+    segment = _add_released_skus(view, segment, revision)
     segment = assign_revision(segment | index_edits(view, segment), revision)
     check_dimensions(view, segment)
     if (

@@ -4,6 +4,7 @@ from typing import Any, get_args
 
 import numpy as np
 
+from splitrank.catalog.expired_offers import list_offer_ends
 from splitrank.catalog.held_out import Source
 from splitrank.catalog.item_pairs import Pairs, score_pairs
 from splitrank.catalog.related_items import get_sequence_counts
@@ -145,13 +146,13 @@ def describe_related_items(
     revision = max(head_revision, view.get_max_revision(AVAILABILITIES, PRICES))
     offers = view.get_regional_rows(PRICES, region, item_numbers, PRICE_DTYPE)
     schedules = view.get_price_schedules(region, item_numbers) or [""] * len(item_numbers)
-    contents, items = read_displays(view, item_numbers), []
-    for item_number, offer, schedule, content, popularity in zip(
-        item_numbers.tolist(), offers, schedules, contents, popularities, strict=True
+    contents, ends, items = read_displays(view, item_numbers), list_offer_ends(view, region, item_numbers), []
+    for item_number, offer, schedule, end, content, popularity in zip(
+        item_numbers.tolist(), offers, schedules, ends, contents, popularities, strict=True
     ):
         display = decode_display(content, view.display_dictionary)
         fields: dict[str, Any] = display._asdict() | {"attributes": dict(display.attributes)}
-        fields |= _describe_prices(offer, schedule, get_unix_time())
+        fields |= _describe_prices(offer, schedule, get_unix_time()) | {"offer_end": end}
         items.append(
             RelatedItem(
                 **fields, item_number=item_number, catalog_revision=revision, popularity=max(popularity, 1)

@@ -52,14 +52,16 @@ BLOCK_PARTS = (
             "sale_start",
             "sale_end",
         ),
-        ("price", "sale_price", "currency", "price_schedule"),
+        ("price", "sale_price", "currency", "price_schedule", "offer_end"),
         is_text_compressed=True,
     ),
 )
 
 
 # The value of a part's last texts in a record that lacks them, as those of earlier releases do.
-_ABSENT_TEXTS = dict.fromkeys(CODE_NAMES, UNDERIVED_TEXTS) | {"price_schedule": EMPTY_TEXTS}
+_ABSENT_TEXTS = dict.fromkeys(CODE_NAMES, UNDERIVED_TEXTS) | dict.fromkeys(
+    ("price_schedule", "offer_end"), EMPTY_TEXTS
+)
 
 
 class _PartRecord(Message, frozen=True):

@@ -1,5 +1,6 @@
 """A cache prepared for ranking. Built once for each install, off the event path and without behaviour."""
 
+import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 from weakref import WeakKeyDictionary
@@ -19,6 +20,7 @@ from splitrank.protocol.rules import CampaignRule
 from splitrank.protocol.tables import NO_SLOT
 
 _MAX_LOOKUP_COUNT = 8  # Rows with one identifier code that are decoded. Any more have `id_hashes`.
+_MAX_EXPIRATION_DELAY_SECONDS = 60  # See OfferEnd in splitrank.proto.
 
 _indexes: WeakKeyDictionary[Library, LibraryIndex] = WeakKeyDictionary()  # Shared by simulated devices.
 
@@ -35,6 +37,17 @@ class CandidateSet:
     # By row: `hash(item_id)`, whose key no server knows, if many rows have its code, and otherwise 0.
     id_hashes: NDArray[np.int64] | None = None
     campaigns: tuple[tuple[CampaignRule, IndexArray], ...] = ()  # With the listed rows of their items.
+    offer_ends: NDArray[np.float64] | None = None  # By row: the server time of its expiration, or infinity.
+
+    def get_offer_end(self, row: int) -> float:
+        return math.inf if self.offer_ends is None else float(self.offer_ends[row])
+
+    def match_unexpired_rows(self, server_time: float) -> tuple[MaskArray, float]:
+        """Return the listed rows that have not expired, and the time of the next expiration."""
+        if self.offer_ends is None:
+            return self.pool.is_listed, math.inf
+        is_unexpired = self.pool.is_listed & (self.offer_ends > server_time)
+        return is_unexpired, float(self.offer_ends.min(initial=math.inf, where=is_unexpired))
 
     def locate_row(self, row: int) -> tuple[Library, int]:
         library = self.cache.library
@@ -164,6 +177,19 @@ def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:
     )
 
 
+def _join_offer_ends(cache: Cache, row_count: int) -> NDArray[np.float64] | None:
+    """Return None if no row expires."""
+    library, inline_items = cache.library, (cache.slate or EMPTY_SLATE).inline_items
+    (slots, times), (inline_slots, inline_times) = library.list_offer_ends(), inline_items.list_offer_ends()
+    if not (len(slots) or len(inline_slots)):
+        return None
+    ends = np.full(library.slot_count + inline_items.slot_count, math.inf)
+    ends[slots], ends[library.slot_count + inline_slots] = times, inline_times
+    confirmation_time = cache.state.price_time + cache.state.clock_offset_seconds
+    ends[ends < confirmation_time - _MAX_EXPIRATION_DELAY_SECONDS] = math.inf
+    return ends[:row_count]
+
+
 def _assemble_items(library: Library, price_buckets: NDArray[np.uint8]) -> ItemArray:
     items = np.empty(library.slot_count, ITEM_DTYPE)
     for name in ITEM_DTYPE.names or ():
@@ -229,7 +255,8 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
         (rule, candidates.find_rows(_list_distinct_numbers(rule)).astype(np.intp))
         for rule in cache.state.rules.campaigns
     )
-    return replace(candidates, id_hashes=_hash_identifiers(candidates, previous), campaigns=campaigns)
+    id_hashes, offer_ends = _hash_identifiers(candidates, previous), _join_offer_ends(cache, row_count)
+    return replace(candidates, id_hashes=id_hashes, campaigns=campaigns, offer_ends=offer_ends)
 
 
 NO_CANDIDATES = build_candidate_set(Cache(), 0.0)

@@ -253,6 +253,7 @@ class Feed:
                             self._adopted,
                             self._list_running_rules(),
                             self._clock.get_unix_time(),
+                            server_time,
                             placement.is_available,
                             self._is_excluded,
                         )
@@ -313,7 +314,8 @@ class Feed:
                 server_time = self._get_sale_time() + state.clock_offset_seconds
                 if prices := find_moved_prices(state.moved_offers, tile.item_number):
                     fields = create_price_fields(*prices, state, server_time)
-                    return replace(tile, **fields, catalog_revision=state.catalog_revision)
+                    tile = replace(tile, **fields, catalog_revision=state.catalog_revision)
+                    return tile if server_time < (tile.price_change_time or math.inf) else None
                 age_seconds = max(state.price_time - tile.price_time, abs(now - tile.price_time))
                 has_new_price = (tile.price_change_time or math.inf) <= server_time
                 is_withdrawn = candidates.cache.withdrawals.may_be_withdrawn(
@@ -321,7 +323,7 @@ class Feed:
                 )
                 is_expired = has_new_price or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS
                 return None if is_expired else tile
-            if not candidates.is_in_stock[row]:
+            if not candidates.is_in_stock[row] or candidates.get_offer_end(row) <= self.get_server_time():
                 return None
             return replace(
                 tile, **self._read_current_fields(row), label=tile.label and self._find_label(tile)
@@ -347,8 +349,8 @@ class Feed:
         return [(rule, rows) for rule, rows in self._adopted.campaigns if rule.is_running(server_time)]
 
     def match_allowed_rows(self) -> MaskArray:
-        """Return the listed rows that are not known to be hidden, ordered or viewed."""
-        is_allowed = self._adopted.pool.is_listed.copy()
+        """Return the listed rows that have not expired, and are not known to be hidden, ordered or viewed."""
+        is_allowed = self._is_unexpired.copy()
         is_allowed[self._find_verified_rows(self._list_excluded())] = False
         return is_allowed
 
@@ -516,6 +518,7 @@ class Feed:
             else:
                 tile = self._create_absent_tile(self._page, item, position)
                 is_allowed = can_show_absent_item(item, self._adopted, self._list_running_rules())
+                is_allowed &= not item.has_expired(self.get_server_time())
             self._resolve_tile_skus(tile)
             if is_allowed and not self._is_excluded(compute_item_key(tile.item_id), tile.sku_list):
                 self._page.record_tile()
@@ -587,6 +590,8 @@ class Feed:
             self._adopted = self.products.candidates = candidates
             self._campaigns.set_candidates(candidates)
             self._rebuild_masks()
+        elif self._next_offer_end < math.inf and self._next_offer_end <= self.get_server_time():
+            self._rebuild_masks()
         return candidates
 
     def _clear_displayed(self) -> None:
@@ -610,7 +615,9 @@ class Feed:
         self._unresolved_codes = {each.sku_code for each in excluded} - {0}
         self._recognized_keys: set[bytes] = set()
         self._is_unrepeated = None
-        self._is_available = self._adopted.pool.is_listed
+        # The candidates stay unchanged, because the downloads of images must not show when this ran.
+        self._is_unexpired, self._next_offer_end = self._adopted.match_unexpired_rows(self.get_server_time())
+        self._is_available = self._is_unexpired
         self._remove_rows(self.find_item_rows(self._displayed, self._displayed_codes))
         self._verified_items.intersection_update(excluded)
         self._remove_excluded_rows(excluded)

@@ -47,7 +47,7 @@ EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
 COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
 # These texts are little-endian u32, and follow from `display`.
 CODE_NAMES = ("sku_codes", "term_codes", "term_checks")
-TEXT_NAMES = ("display", *CODE_NAMES, "price", "sale_price", "currency", "price_schedule")
+TEXT_NAMES = ("display", *CODE_NAMES, "price", "sale_price", "currency", "price_schedule", "offer_end")
 
 _DISPLAYS_PER_STEP = 8
 _TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
@@ -138,6 +138,11 @@ class Library:
         for slot in self.list_scheduled_slots():
             times += list_schedule_times(self.get_text("price_schedule", slot).decode())
         return list(times)
+
+    def list_offer_ends(self) -> tuple[NDArray[np.intp], NDArray[np.uint32]]:
+        """Return the slots that expire, and their Unix times."""
+        times = _join_codes(self.texts["offer_end"])
+        return _locate_codes(self.texts["offer_end"], np.arange(len(times))), times
 
     def get_prices(self, slot: int) -> tuple[Prices, str]:
         """Return the prices, and the schedule that replaces them."""
@@ -273,6 +278,8 @@ class _Editor:
         if table.prices is not None or table.attributes is not None:
             schedules = table.price_schedules
             texts["price_schedule"] = [schedules[row].encode() if schedules else b"" for row in rows.tolist()]
+            ends = [0] * len(rows) if table.offer_ends is None else table.offer_ends[rows].tolist()
+            texts["offer_end"] = [end.to_bytes(4, "little") if end else b"" for end in ends]
         if table.displays is not None:
             derived = []
             texts.update({name: [] for name in CODE_NAMES})

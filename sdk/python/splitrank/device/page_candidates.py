@@ -85,6 +85,7 @@ class PageCandidates:
         candidates: CandidateSet,
         rules: Sequence[CampaignRule],  # The running campaigns.
         unix_time: float,
+        server_time: float,
         is_available: MaskArray,
         is_excluded: Callable[[bytes, str], bool],  # From the key and the SKU list.
     ) -> list[PageEntry]:
@@ -100,7 +101,11 @@ class PageCandidates:
                 if (first := first_entries.setdefault(entry.key, entry)) is entry:
                     entry.relatedness = 0.0
                     if is_usable and (
-                        not (entry.key in self._displayed_keys or is_excluded(entry.key, entry.item.sku_list))
+                        not (
+                            entry.key in self._displayed_keys
+                            or entry.item.has_expired(server_time)
+                            or is_excluded(entry.key, entry.item.sku_list)
+                        )
                         if entry.row is None
                         else is_available[entry.row]
                     ):

@@ -102,9 +102,10 @@ class ProductPage:
         """Return the fields of a Tile that describe an item outside the library."""
         prices = Prices(item.regular_price, item.currency, item.sale_price, 0, item.sale_end)
         fields = msgspec.structs.asdict(item)
-        fields |= create_price_fields(prices, item.price_schedule, state, server_time)
+        fields |= create_price_fields(prices, item.price_schedule, item.offer_end, state, server_time)
         record = create_record(item, fields["price"])
-        del fields["item_number"], fields["popularity"], fields["sale_end"], fields["price_schedule"]
+        for name in ("item_number", "popularity", "sale_end", "price_schedule", "offer_end"):
+            del fields[name]
         return fields | {
             "price_time": self.state.unix_time,
             "can_show_image": bool(item.image),

@@ -1,5 +1,6 @@
 """What the app displays."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -29,7 +30,8 @@ class Tile:
     currency: str
     sale_end_time: float | None  # Unix time on the device's clock, like `price_time`.
     price_time: float  # When the price and the availability were last known to be current; 0 if unknown.
-    price_change_time: int | None = field(default=None, repr=False)  # Without a sync, on the server's clock.
+    # When the price changes or the item expires without a sync, on the server's clock.
+    price_change_time: int | None = field(default=None, repr=False)
     can_show_image: bool  # If False, show `preview`: a request for `image` would reveal this tile.
     preview: str  # A small copy of `image` as a data URL; empty if the device holds none.
     label: str  # Of the campaign that placed this tile, such as "Sponsored". The app must display it.
@@ -55,15 +57,19 @@ def read_catalog_fields(candidates: CandidateSet, row: int, unix_time: float) ->
     """Return the fields of a Tile from `item_id` to `price_change_time`."""
     (library, slot), state = candidates.locate_row(row), candidates.cache.state
     display, server_time = library.get_display(slot), unix_time + state.clock_offset_seconds
-    price_fields = create_price_fields(*library.get_prices(slot), state, server_time)
+    price_fields = create_price_fields(
+        *library.get_prices(slot), candidates.get_offer_end(row), state, server_time
+    )
     return display._asdict() | {"attributes": dict(display.attributes)} | price_fields
 
 
 def create_price_fields(
-    prices: Prices, schedule: str, state: SyncState, server_time: float
+    prices: Prices, schedule: str, offer_end: float, state: SyncState, server_time: float
 ) -> dict[str, Any]:
-    """Return the fields of a Tile from `price` to `price_change_time`."""
+    """Return the fields of a Tile from `price` to `price_change_time`. An `offer_end` of 0 is none."""
     change_time = find_change_time(prices, schedule, server_time)
+    if 0 < offer_end < (change_time or math.inf):
+        change_time = int(offer_end)
     prices = apply_schedule(prices, schedule, server_time)
     sale_price = prices.sale_price if prices.is_on_sale(server_time) else ""
     has_sale_end = sale_price and prices.sale_end

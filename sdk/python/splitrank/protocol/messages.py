@@ -129,6 +129,11 @@ class SlateGroup(Message, frozen=True, kw_only=True):
     items: bytes = b""
 
 
+class OfferEnd(Message, frozen=True):
+    item_number: UInt32
+    time: UInt32
+
+
 class PriceSchedule(Message, frozen=True):
     item_number: UInt32
     schedule: Annotated[str, msgspec.Meta(pattern=rf"\A{SCHEDULE_SOURCE}\Z")]
@@ -186,6 +191,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     earlier_withdrawal_start_revision: UInt53 = 0
     sku_codes: tuple[SkuCodes, ...] = ()
     keeps_promoted_items: bool = False
+    offer_ends: tuple[OfferEnd, ...] = ()
 
 
 class UploadKind(IntEnum):

@@ -10,6 +10,9 @@ The items count only while `library_id` and `dictionary_checksum` are those of t
 vectors only while they have its tag. An item that the library or the slate has is shown from there. Any
 other is withheld once the syncs cannot exclude that it was withdrawn after `catalog_revision`. An item's
 server score is at least its popularity plus SCORE_UNIT times its byte of `scores`.
+
+Apps up to 0.5.0 refuse a further field, so an item's OfferEnd is among the `price_schedules`: it is the
+time of the first entry for its number plus END_NUMBER_OFFSET.
 """
 
 import base64
@@ -19,12 +22,14 @@ import msgspec
 
 from splitrank.protocol.framing import Message, UInt32, UInt53, decode_frame, encode_frame
 from splitrank.protocol.messages import PriceSchedule
+from splitrank.protocol.price_schedules import UNKNOWN_PRICES, encode_schedule
 from splitrank.protocol.rows import decode_rows
 from splitrank.protocol.sync_body import add_schedules
 from splitrank.protocol.tables import ItemTable
 
 MAX_PERSONAL_ITEM_COUNT = 300
 SCORE_UNIT = 2
+END_NUMBER_OFFSET = 2**31
 
 
 class PersonalSlate(Message, frozen=True, kw_only=True):
@@ -41,7 +46,18 @@ class PersonalSlate(Message, frozen=True, kw_only=True):
 
     def decode_tables(self) -> list[ItemTable]:
         schedules = {each.item_number: each.schedule for each in self.price_schedules}
-        return [add_schedules(table, schedules) for table in decode_rows(self.rows)]
+        ends = {
+            number - END_NUMBER_OFFSET: int(schedule.partition(" ")[0] or 0) % 2**32
+            for number, schedule in schedules.items()
+            if number >= END_NUMBER_OFFSET
+        }
+        return [add_schedules(table, schedules, ends) for table in decode_rows(self.rows)]
+
+
+def create_end_schedule(item_number: int, offer_end: int) -> PriceSchedule:
+    return PriceSchedule(
+        item_number + END_NUMBER_OFFSET, encode_schedule([(offer_end, UNKNOWN_PRICES)]) if offer_end else ""
+    )
 
 
 def format_personal_slate(slate: PersonalSlate) -> str:

@@ -29,5 +29,9 @@ class RelatedItem(msgspec.Struct, frozen=True, kw_only=True):
     sale_end: UInt32 = 0  # The Unix time at which `sale_price` ends; 0 is unbounded.
     # Opaque to the backend. The prices that replace these at known times, as in splitrank.proto.
     price_schedule: Annotated[str, msgspec.Meta(pattern=rf"^{SCHEDULE_SOURCE}$")] = ""
+    offer_end: UInt32 = 0  # The Unix time at which the item expires; 0 is never.
     catalog_revision: UInt53 = 0  # At which the item was available at these prices; 0 if unknown.
     popularity: Annotated[int, msgspec.Meta(ge=0, le=255)] = 0  # A feature. With 0, it is not ranked.
+
+    def has_expired(self, unix_time: float) -> bool:
+        return 0 < self.offer_end <= unix_time

@@ -12,7 +12,6 @@ _MAX_DECODED_LENGTH = 32768  # Of all SKUs of a list. It bounds the time for one
 CODES_PREFIX, FILTER_PREFIX = "#", "%"
 _KEEP_NONE = "-"
 _SPACE_SUBSTITUTE = "\x1e"
-_MAX_TEXT_LENGTH_PER_SKU = 9  # Longer entries take more bytes than codes. See journal/device-skus.md.
 _FILTER_HASH_COUNT, _FILTER_BIT_COUNT = 4, 6  # The second is for each character.
 _MIN_FILTER_LENGTH = 64
 _FILTER_PATTERN = re.compile(r"%[0-o]+#")
@@ -66,8 +65,8 @@ def encode_sku_list(item_id: str, skus: Sequence[str], max_bytes: int) -> str:
         return ""
     text = " ".join(_encode_entry(*pair) for pair in pairwise((item_id, *skus)))
     size, codes_size = len(text.encode()), 1 + (32 * len(skus) + 5) // 6
-    is_short = size <= _MAX_TEXT_LENGTH_PER_SKU * len(skus) or codes_size > max_bytes
-    if is_short and size <= max_bytes and sum(len(sku.encode()) for sku in skus) <= _MAX_DECODED_LENGTH:
+    # Codes may be shorter, but only text confirms a match. See journal/bug-sku-code-hides-product.md.
+    if size <= max_bytes and sum(len(sku.encode()) for sku in skus) <= _MAX_DECODED_LENGTH:
         return text
     codes = list(map(compute_sku_code, skus))
     if codes_size <= max(max_bytes, _MIN_FILTER_LENGTH):

@@ -111,12 +111,16 @@ def _decode_group(group: SlateGroup) -> ItemTable:
     return replace(table, score_offsets=offsets)
 
 
-def add_schedules(table: ItemTable, schedules: Mapping[int, str]) -> ItemTable:
-    """`table` was decoded from rows, which have no field for a schedule. `schedules` is by item number."""
-    if not schedules or table.attributes is None:
+def add_schedules(table: ItemTable, schedules: Mapping[int, str], ends: Mapping[int, int]) -> ItemTable:
+    """`table` was decoded from rows, which have no field for these. Both are by item number."""
+    if not (schedules or ends) or table.attributes is None:
         return table
     item_numbers = table.attributes["item_number"].tolist()
-    return replace(table, price_schedules=[schedules.get(number, "") for number in item_numbers])
+    return replace(
+        table,
+        price_schedules=[schedules.get(number, "") for number in item_numbers],
+        offer_ends=np.array([ends.get(number, 0) for number in item_numbers], np.uint32),
+    )
 
 
 def _split_body(body: bytes) -> tuple[SyncResponse, list[bytes]]:
@@ -164,12 +168,13 @@ def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
     frames = chain(*map(_iterate_frames, packs[: response.applied_pack_count]), contents)
     offers = chain.from_iterable(map(_decode_offers, response.offers))
     schedules = {each.item_number: each.schedule for each in response.price_schedules}
-    rows = (add_schedules(table, schedules) for table in decode_rows(response.rows))
+    ends = {each.item_number: each.time for each in response.offer_ends}
+    rows = (add_schedules(table, schedules, ends) for table in decode_rows(response.rows))
     rows = (append_sku_codes(table, response.sku_codes) for table in rows)
     tables = chain(map(decode_table, frames), offers, rows)
     updates = _limit_tables(tables, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT)
     if any(update.slots is None for update in updates):
         raise ProtocolError("a library update must have slots")
-    slate_tables = (add_schedules(_decode_group(group), schedules) for group in response.groups)
+    slate_tables = (add_schedules(_decode_group(group), schedules, ends) for group in response.groups)
     groups = _limit_tables(slate_tables, "groups", MAX_SLATE_GROUP_COUNT, MAX_SLATE_ITEM_COUNT)
     return SyncBody(response, updates, groups)

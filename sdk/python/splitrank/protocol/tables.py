@@ -42,6 +42,7 @@ _ARRAY_COLUMNS: dict[str, DTypeLike] = {
     "availabilities": "u1",
     "sale_periods": SALE_PERIOD_DTYPE,
     "item_numbers": "<u4",
+    "offer_ends": "<u4",
 }
 _PRICE_LINES = re.compile(rb"(?:%b\n)*+" % PRICE_PATTERN)
 _TEXT_COLUMNS = {
@@ -69,6 +70,7 @@ class ItemTable:
     sale_prices: Sequence[str] | None = None  # Empty for no sale.
     sale_periods: NDArray[np.void] | None = None
     price_schedules: Sequence[str] | None = None  # Without it, `prices` clears them.
+    offer_ends: NDArray[np.uint32] | None = None  # Likewise. The Unix time of the expiration, or 0.
     related_slots: NDArray[np.uint16] | None = None  # MAX_RELATED_COUNT a row, best first, then NO_SLOT.
     item_numbers: NDArray[np.uint32] | None = None
     # Only the other parts of a compact response are decoded to these.

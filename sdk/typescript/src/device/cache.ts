@@ -21,6 +21,7 @@ const EMPTY_BULK = {
   groups: [],
   priceSchedules: [],
   skuCodes: [],
+  offerEnds: [],
 };
 
 /** In server order. */

@@ -4,6 +4,7 @@ import {
   type Block,
   COLUMNS,
   type Column,
+  ENDS,
   ITEMS,
   type IntegerArray,
   PRIORS,
@@ -55,6 +56,7 @@ const JOINED_NAMES = [
 type JoinedName = (typeof JOINED_NAMES)[number];
 const ROWS_PER_STEP = 8192;
 const TABLE_BIT_COUNT = 19;
+const MAX_EXPIRATION_DELAY_SECONDS = 60; // See OfferEnd in splitrank.proto.
 
 export interface Relatives {
   relatedSlots: number[];
@@ -88,6 +90,8 @@ export interface Pool {
   campaignBits: Int32Array; // By row: the campaigns that have its item.
   orders: SlotOrders;
   priceChanges: number[][]; // By block, from `listPriceChanges`.
+  offerEnds?: IntegerArray; // By row: the server time of its expiration, or 0.
+  firstOfferEnd: number;
   relatives: Map<Item, Relatives>; // A cache for retrieval.ts. Pools that differ only in offers share it.
 }
 
@@ -165,12 +169,12 @@ export interface Offer {
   regularPrice: string;
   salePrice: string; // Empty unless a sale is running.
   saleEndTime: number | null; // In Unix seconds.
-  priceChangeTime?: number; // When these prices next change without a sync, like `saleEndTime`.
+  priceChangeTime?: number; // When these prices next change or the item expires without a sync, like `saleEndTime`.
   currency: string;
   priceTime: number; // When the price was last known to be current, in Unix seconds on the device's clock.
 }
 
-export function getOffer({ blocks, cache }: Pool, row: number, unixTime: number): Offer {
+export function getOffer({ blocks, cache, offerEnds }: Pool, row: number, unixTime: number): Offer {
   const readString = (column: Column) => decodeText(readText(blocks, column, row));
   const currency = readValues(blocks, COLUMNS.currency, row) as Uint8Array;
   const prices: Prices = [readString(TEXT_COLUMNS.price), currency[0] ? decodeText(currency) : "", "", 0, 0];
@@ -181,17 +185,23 @@ export function getOffer({ blocks, cache }: Pool, row: number, unixTime: number)
   }
   const hasSchedules = blocks[Math.floor(row / BLOCK_SIZE)][SCHEDULES].length > 0;
   const schedule = hasSchedules ? readString(TEXT_COLUMNS.priceSchedule) : "";
-  return createOffer(prices, schedule, unixTime + cache.clockOffset, cache.priceTime);
+  return createOffer(prices, schedule, unixTime + cache.clockOffset, cache.priceTime, offerEnds?.[row]);
 }
 
-export function createOffer(prices: Prices, schedule: string, serverTime: number, priceTime: number): Offer {
+export function createOffer(
+  prices: Prices,
+  schedule: string,
+  serverTime: number,
+  priceTime: number,
+  offerEnd = 0,
+): Offer {
   const [[regularPrice, currency, datedPrice, start, end], entryTime] = applySchedule(
     prices,
     schedule,
     serverTime,
   );
   const salePrice = isWithinPeriod(serverTime, start, end) ? datedPrice : "";
-  const changeTimes = [start, end, entryTime].filter((time) => time > serverTime);
+  const changeTimes = [start, end, entryTime, offerEnd].filter((time) => time > serverTime);
   return {
     price: salePrice || regularPrice,
     regularPrice,
@@ -201,6 +211,35 @@ export function createOffer(prices: Prices, schedule: string, serverTime: number
     currency,
     priceTime,
   };
+}
+
+export const hasExpired = (offerEnd: number | undefined, serverTime: number) =>
+  !isWithinPeriod(serverTime, 0, offerEnd ?? 0);
+
+/** Return the listed rows that have not expired, and the time of the next expiration. */
+export function matchUnexpiredRows({ isListed, offerEnds }: Pool, serverTime: number): [Uint8Array, number] {
+  const isUnexpired = isListed.slice();
+  let nextEnd = Infinity;
+  for (let row = 0; row < isListed.length; row++) {
+    const end = offerEnds![row];
+    if (end > serverTime) nextEnd = Math.min(nextEnd, end);
+    else if (end) isUnexpired[row] = 0;
+  }
+  return [isUnexpired, nextEnd];
+}
+
+function* joinOfferEnds(blocks: Block[], cache: Cache): Steps<Pick<Pool, "offerEnds" | "firstOfferEnd">> {
+  const offerEnds = blocks.some((block) => block[ENDS]?.length)
+    ? joinColumn(blocks, COLUMNS.offerEnd)
+    : undefined;
+  const minTime = cache.priceTime + cache.clockOffset - MAX_EXPIRATION_DELAY_SECONDS;
+  let firstOfferEnd = Infinity;
+  for (let row = 0; offerEnds && row < offerEnds.length; row++) {
+    if (offerEnds[row] < minTime) offerEnds[row] = 0;
+    firstOfferEnd = Math.min(firstOfferEnd, offerEnds[row] || Infinity);
+    if (row % ROWS_PER_STEP === 0) yield;
+  }
+  return { offerEnds, firstOfferEnd };
 }
 
 export function applySales(priceBuckets: IntegerArray, block: Block, time: number): void {
@@ -412,6 +451,7 @@ export function* createPool(
     campaignBits,
     orders,
     priceChanges,
+    ...(yield* joinOfferEnds(blocks, cache)),
     relatives: hasSameKeys ? previous.relatives : new Map(),
   };
 }

@@ -25,6 +25,7 @@ import { addSchedules } from "../protocol/sync-body.js";
 import { decodeBase64 } from "../protocol/token-format.js";
 
 const MAX_ITEM_COUNT = 300;
+const END_NUMBER_OFFSET = 2 ** 31;
 export const SCORE_UNIT = 2;
 
 export const PersonalSlate = defineRecord({
@@ -90,7 +91,8 @@ export function* decodePersonalItems(
   )
     return previous.personal;
   const schedules = new Map(slate.priceSchedules.map((each) => [each.itemNumber, each.schedule]));
-  const tables = (yield* decodeRows(slate.rows)).map((table) => addSchedules(table, schedules));
+  const getOfferEnd = (itemNumber: number) => parseInt(schedules.get(itemNumber + END_NUMBER_OFFSET) || "0");
+  const tables = (yield* decodeRows(slate.rows)).map((table) => addSchedules(table, schedules, getOfferEnd));
   if (!areBytesEqual(slate.featureSpace, featureSpace)) for (const table of tables) delete table.vector;
   return { slate, blocks: yield* applyUpdates(resizeBlocks([], slate.scores.length), tables, dictionary) };
 }

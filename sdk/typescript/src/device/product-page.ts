@@ -39,6 +39,7 @@ const EMPTY_FIELDS = {
   catalog_revision: 0,
   popularity: 0,
   price_schedule: "",
+  offer_end: 0,
 };
 
 /** As the admin API describes it. */
@@ -66,8 +67,9 @@ const StoredItem = defineRecord<CompleteItem>(
     sku_list: text,
     popularity: uint8,
     price_schedule: text,
+    offer_end: uint32,
   },
-  ["", 0, ""],
+  ["", 0, "", 0],
 );
 const StoredPage = defineRecord({
   unixTime: float,
@@ -137,7 +139,7 @@ export class ProductPage {
   readFields(related: CompleteItem, serverTime: number, images: ImagePlanner) {
     const { item_id: itemId, title, category, brand, image, url, attributes } = related;
     const prices: Prices = [related.regular_price, related.currency, related.sale_price, 0, related.sale_end];
-    const offer = createOffer(prices, related.price_schedule, serverTime, this.unixTime);
+    const offer = createOffer(prices, related.price_schedule, serverTime, this.unixTime, related.offer_end);
     return {
       ...{ itemId, title, category, brand, image, url, attributes },
       ...offer,

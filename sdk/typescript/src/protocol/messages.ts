@@ -156,6 +156,10 @@ export const SlateGroup = defineMessage("SlateGroup", {
 });
 export type SlateGroup = Decoded<typeof SlateGroup>;
 
+const MAX_ROW_FIELD_COUNT = 1 << 17; // Of those that accompany rows and inline items.
+
+export const OfferEnd = defineMessage("OfferEnd", { itemNumber: [1, UINT32], time: [2, UINT32] });
+
 export const PriceSchedule = defineMessage("PriceSchedule", {
   itemNumber: [1, UINT32],
   schedule: [2, STRING],
@@ -201,13 +205,14 @@ export const SyncResponse = defineMessage("SyncResponse", {
   withdrawalStartRevision: [36, UINT64],
   isDraining: [37, BOOL],
   switchRevision: [38, UINT64],
-  priceSchedules: [40, defineRepeated(defineNested(PriceSchedule))],
+  priceSchedules: [40, defineRepeated(defineNested(PriceSchedule), MAX_ROW_FIELD_COUNT)],
   movedOffers: [41, defineRepeated(BYTES)],
   firstScheduleRevision: [42, UINT64],
   earlierWithdrawals: [43, BYTES],
   earlierWithdrawalStartRevision: [44, UINT64],
   keepsPromotedItems: [45, BOOL],
-  skuCodes: [50, defineRepeated(defineNested(SkuCodes))],
+  skuCodes: [50, defineRepeated(defineNested(SkuCodes), MAX_ROW_FIELD_COUNT)],
+  offerEnds: [51, defineRepeated(defineNested(OfferEnd), MAX_ROW_FIELD_COUNT)],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
@@ -230,6 +235,7 @@ export const ItemTable = defineMessage("ItemTable", {
   priceSchedules: [17, BYTES],
   itemNumbers: [18, BYTES],
   skuCodes: [19, defineRepeated(defineNested(SkuCodes))],
+  offerEnds: [20, BYTES],
 });
 
 export const UploadRequest = defineMessage("UploadRequest", {

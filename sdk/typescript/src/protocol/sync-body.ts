@@ -134,10 +134,15 @@ function decodeGroup({ score, slots, scoreOffsets, items }: SlateGroup): Table {
   return { ...table, scoreOffsets: Array.from(codes, (code) => score + code - ZERO_OFFSET) };
 }
 
-/** `table` was decoded from rows, which have no field for a schedule. `schedules` is by item number. */
-export const addSchedules = (table: Table, schedules: Map<number, string>): Table => ({
+/** `table` was decoded from rows, which have no field for these. Both are by item number. */
+export const addSchedules = (
+  table: Table,
+  schedules: Map<number, string>,
+  getOfferEnd: (itemNumber: number) => number | undefined,
+): Table => ({
   ...table,
   priceSchedules: table.itemNumber && Array.from(table.itemNumber, (each) => schedules.get(each) ?? ""),
+  offerEnd: table.itemNumber && Uint32Array.from(table.itemNumber, (each) => getOfferEnd(each) ?? 0),
 });
 
 /** Return a function that appends to `tables`, and throws at the first table that exceeds a limit. */
@@ -177,9 +182,11 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   }
   for (const content of response.movedOffers) yield* decodeTable(content, BLOCK_SIZE);
   const schedules = new Map(response.priceSchedules.map((each) => [each.itemNumber, each.schedule]));
+  const ends = new Map(response.offerEnds.map((each) => [each.itemNumber, each.time]));
+  const completeRows = (table: Table) => addSchedules(table, schedules, (number) => ends.get(number));
   const rowTables = yield* decodeRows(response.rows); // QuickJS cannot compile for-of over yield*.
-  for (const table of rowTables) addUpdate(appendSkuCodes(addSchedules(table, schedules), response.skuCodes));
-  for (const group of response.groups) yield addGroup(addSchedules(decodeGroup(group), schedules));
+  for (const table of rowTables) addUpdate(appendSkuCodes(completeRows(table), response.skuCodes));
+  for (const group of response.groups) yield addGroup(completeRows(decodeGroup(group)));
   for (const frame of iterateFrames(response.promotedUpdates)) {
     check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");
     yield void promotedUpdates.push(yield* decodeTable(frame, MAX_PROMOTED_ITEM_COUNT));

@@ -35,6 +35,7 @@ const PLANE_COLUMNS = {
   availabilities: { availability: 1 },
   salePeriods: { saleStart: 4, saleEnd: 4 },
   itemNumbers: { movedNumber: 4 },
+  offerEnds: { offerEnd: 4 },
 };
 type PlaneColumn = keyof typeof PLANE_COLUMNS;
 type PlaneField = { [K in PlaneColumn]: keyof (typeof PLANE_COLUMNS)[K] }[PlaneColumn];

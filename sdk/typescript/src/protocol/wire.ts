@@ -76,17 +76,19 @@ export const defineNested = <T>(message: MessageType<T>): FieldType<T | undefine
   write: (writer, fieldNumber, value) => value && writer.writeBytesField(fieldNumber, message.encode(value)),
 });
 
-export const defineRepeated = <T>(element: FieldType<T | undefined>): FieldType<T[]> => ({
+export const defineRepeated = <T>(
+  element: FieldType<T | undefined>,
+  maxLength = MAX_LIST_LENGTH,
+): FieldType<T[]> => ({
   name: `repeated ${element.name}`,
   wireType: element.wireType === VARINT ? undefined : LENGTH_DELIMITED, // Integers may be packed or not.
   defaultValue: [],
   read(reader, previous) {
-    const values = [...previous];
+    const values = previous.length > 0 ? previous : []; // The empty default is shared.
     const end = element.wireType === VARINT ? reader.readPackedEnd() : 0;
     if (element.wireType !== VARINT) values.push(element.read(reader, undefined)!);
-    while (reader.pos < end && values.length <= MAX_LIST_LENGTH)
-      values.push(element.read(reader, undefined)!);
-    check(values.length <= MAX_LIST_LENGTH, `a repeated field has over ${MAX_LIST_LENGTH} values`);
+    while (reader.pos < end && values.length <= maxLength) values.push(element.read(reader, undefined)!);
+    check(values.length <= maxLength, `a repeated field has over ${maxLength} values`);
     return values;
   },
   write(writer, fieldNumber, values) {
