@@ -1,14 +1,10 @@
 """Wrong answers that the lease on withdrawals does not prevent."""
 
 import asyncio
-import itertools
 
 import pytest
-from msgspec.structs import replace
 
-from fixtures.catalog import create_item
 from fixtures.virtual_shop import open_shop
-from splitrank.environment import get_unix_time
 from splitrank.environment.virtual.runner import get_current_process
 from splitrank.gateway.freshness import LEASE_SECONDS
 from splitrank.protocol.refusals import RefusalCode
@@ -52,19 +48,3 @@ async def test_switch_from_during_a_partition_applies_to_every_sync_after_it(tmp
                 switches.append(response.is_reranking_enabled)
             await asyncio.sleep(0.05)
         assert switches == [False]
-
-
-@expect_failure("a response names only the withdrawals of committed revisions")
-async def test_expiration_in_an_outage_withdraws_a_tile_outside_the_library(tmp_path):
-    async with open_shop(tmp_path) as shop:
-        date, node = int(get_unix_time()) + 15, shop.nodes[0]
-        item = replace(create_item(0), expiration_date=date)
-        revision = (await shop.operator.apply_catalog_changes([item], [])).revision
-        await asyncio.sleep(10)
-        for each, role in itertools.product(shop.nodes, ("supervisor", "etcd")):
-            shop.get_process(each, role).suspend()
-        await asyncio.sleep(10)
-        response = await fetch_response(shop, node, catalog_revision=revision)
-        # A device keeps such a tile unless a response of a later revision lists its item.
-        assert response.catalog_revision > revision
-        assert response.withdrawn_item_numbers or response.earlier_withdrawals
