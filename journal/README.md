@@ -102,7 +102,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A distant gateway node answered lookups from an old catalog](bug-distant-gateway-looks-up-old-catalog.md)
 - [An expiration waited for a lost node, or for the store](bug-expiration-waits-for-a-commit.md)
 - [Gateways crashed on conda's Python, and cached no kernels on a Kubernetes volume](bug-gateway-start-on-other-platforms.md)
-- [A node that starts alone dates tokens by its own clock (open)](bug-isolated-node-misdates-tokens.md)
+- [A node that started alone dated tokens by its own clock](bug-isolated-node-misdates-tokens.md)
 - [A device of an isolated pool never tried the other pool](bug-isolated-pool-serves-recall.md)
 - [A gateway node deleted its credentials before it had new ones](bug-join-deletes-credentials.md)
 - [A gateway node's lookups had no lease](bug-lookups-of-any-age.md)
@@ -121,6 +121,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Uploads waited for a lost machine after its successor could commit](bug-uploads-wait-for-lost-machine.md)
 - [A node kept the time of each address's last sync until it stopped](bug-addresses-outlive-their-priority.md)
 - [Most gateways refused 3% of their syncs for five seconds](bug-gateway-behind-device.md)
+- [A gateway served old switches and versions just after a partition](bug-old-switches-after-partition.md)
+- [An app up to 0.5.0 got a recalled item after a silent gateway](bug-silent-gateway-misleads-estimate.md)
 
 </details>
 
@@ -320,6 +322,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Two wrong clocks of five set the epoch below lost versions](bug-two-wrong-clocks-lower-the-epoch.md)
 - [One wrong clock of three lets erased devices upload](bug-wrong-clock-admits-erased-uploads.md)
 - [One wrong clock of three removes counters from the report](bug-wrong-clock-hides-counters.md)
+- [A node with a wrong clock deleted replaced blobs at once](bug-wrong-clock-prunes-cache.md)
 
 </details>
 
@@ -492,6 +495,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A Wix percentage gave a price of 1699.15 JPY](bug-wix-discount-has-fraction-of-yen.md)
 - [A Wix price update drops surcharges that are all equal](bug-wix-equal-surcharges.md)
 - [A Wix update changes the wrong variant if the variants have no SKU](bug-wix-variants-without-sku.md)
+- [A revoked credential's request could share its successor's batch](bug-batch-mixes-credentials.md)
 
 </details>
 

@@ -3,17 +3,21 @@
 **Problem.** The target was 300,000 devices a core, and 60,000 without UDP. **Both are missed, and so is 250,000.**
 
 **Method.** `python -m benchmarks.fleet.parallel --phases`, with the reference shop and four nodes of one core, on an otherwise idle 32-core AMD EPYC VM. Each release ran with its own generator.
-The loads of 0.5.0 alternated with those of 1eda78b4, and had 16 cores each. Both loads without UDP ran beside 0.5.0, on 8 cores each. No run had a wrong answer.
+The loads of 0.5.0 alternated with those of 1eda78b4, and had 16 cores each. Both loads without UDP ran beside 0.5.0, on 8 cores each. The first four rows are a later series, with 16 cores each, in which **neither release passed three runs of three.** No run had a wrong answer.
 
 | Devices a core | Commit | Passed | p99 in ms, of 100 | Worst 10 s, of 250 | Refill in minutes, of 20 | Workers' % of a core: before; after the loss | Lag p99 in ms |
 |--:|---|--:|---|---|---|---|---|
+| 200,000 | 0.5.0 | 1 of 3 | 110, 82, 77 | 580, 2,500, 97 | | | 3 to 4 |
+| 200,000 | e4712d04 | 2 of 3 | 100, 75, 77 | 1,200, 81, 110 | | | 3 to 4 |
+| 50,000 without UDP | 0.5.0 | 2 of 3 | 1,200, 81, 94 | 2,900, 93, 110 | | | 3 to 4 |
+| 50,000 without UDP | e4712d04 | 1 of 3 | 220, 90, 110 | 3,200, 110, 170 | | | 3 to 4 |
 | 250,000 | 0.5.0 | 0 of 3 | 350, 1,200, 120 | 1,200, 4,100, 1,200 | 20.8, 27.7, 17.8 | 64, 60, 55; 82, 84, 80 | 4 to 5 |
 | 250,000 | 1eda78b4 | 0 of 3 | 3,200, 450, 440 | Unanswered, 3,400, 3,400 | 20.3, 19.5, 18.3 | 61, 58, 55; 82, 80, 81 | 4 |
 | 300,000 | 1eda78b4 | 0 of 3 | Unanswered, 3,600, unanswered | Unanswered | 23.8, 24.9, 34.5 | 79, 76, 70; 86, 85, 85 | 4 |
 | 60,000 without UDP | 0.5.0 | 0 of 3 | 2,500, 8,000, 1,700 | 4,600, 11,000, 7,900 | 18.4, 20.6, 15.6 | 82, 74, 69; 84, 83, 78 | **530 to 3,100** |
 | 60,000 without UDP | 1eda78b4 | 0 of 3 | 2,400, unanswered, 2,100 | Unanswered | 16.3, 18.0, 16.0 | 82, 80, 65; 82, 80, 78 | **820 to 2,900** |
 
-The generator lagged without UDP, so those latencies are no verdict. The workers' share before the loss shows that three survivors could not carry that load.
+The generator lagged at 60,000, so those latencies are no verdict. The workers' share before the loss shows that three survivors could not carry that load.
 
 **Beyond the capacity, the tail is worse than that of 0.5.0.** A first sync that a saturated worker leaves twice now waits in its queue for seconds, or for the [retry budget](retry-budget.md). It used to be repeated after one.
 The [worker's 5%](worker-cost.md) does not show here. The [second attempt of uploads](saved-gateway-lists.md) may take it back, which was not measured alone.

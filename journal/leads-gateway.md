@@ -21,4 +21,4 @@ of them every 0.25 s. A client synced about 20 times a second with one of three 
 | After a partition of about 25 s had healed, three runs | 1.20 s | 0.89 s | 1.56 s |
 
 After one partition, five responses had a current catalog and the old version. A gateway refuses a device that has a later version or
-later rules. Removing the delay would take a read of the store for each sync.
+later rules. Removing the delay after a command would take a read of the store for each sync. That after a partition is [fixed](bug-old-switches-after-partition.md).

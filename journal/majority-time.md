@@ -27,6 +27,6 @@ two wrong clocks were then the majority. Only most of all store nodes overrule a
 **Cost.** A worker reads two more clocks for each batch of requests, and nothing for each request. Each process reads a small file twice a second, at a wake-up that it already had.
 After a start in which most heartbeats are old, services begin up to 4 s later. A command waits about 3 s instead of 2 unless most heartbeats confirm its clock. A snapshot's response has one more field, which 0.5.0 ignores.
 
-**What remains.** A node whose clock is wrong, and which starts during an outage, [dates tokens by that clock](bug-isolated-node-misdates-tokens.md) until it gets a snapshot. Peers of 0.5.0 send no time. The cluster's TLS checks certificates by the machine's clock.
+**What remains.** A node whose clock is wrong, and which starts during an outage, [only bounds a token's date](bug-isolated-node-misdates-tokens.md) until it gets a snapshot. Peers of 0.5.0 send no time. The cluster's TLS checks certificates by the machine's clock.
 
 **Shown by** `tests/membership/test_clocks.py` and `tests/membership/test_wrong_clocks.py`.

@@ -28,12 +28,12 @@ Two had become weaker, and are strict again. The others are as strict as before.
 | Three store nodes and a gateway node, with those faults. Two clocks step by 30 s to a day | The right nodes stayed within 1 s. The wrong ones were up to 6 s ahead for about a second after a stall, within the tolerance of 10 s |
 | 80 clients revoke, reinstate and erase 60 devices through three nodes. One clock is 3 days ahead, and 4 control processes are killed | 175 confirmed requests. Every gateway's answer, upload, erasure count and change log entry fits the history |
 | The same with one node of 0.5.0 | 136 confirmed requests, and no violation |
-| A start in an outage | Two bugs: [sales](bug-start-in-outage-serves-own-clock.md), fixed, and [tokens](bug-isolated-node-misdates-tokens.md), open |
+| A start in an outage | Two bugs: [sales](bug-start-in-outage-serves-own-clock.md), and [tokens](bug-isolated-node-misdates-tokens.md). Both are fixed |
 
 ## Leads, from reading only
 
 - A first poll counts old heartbeats. A node whose clock resumes from the moment at which it stopped together with two of five nodes is confirmed by theirs. Two right nodes cannot overrule that.
 - The offset follows `CLOCK_MONOTONIC`, which stops while a machine is suspended. One that resumes during an outage stays behind, although its wall clock is right.
 - With two of five nodes down and one clock ahead, `select_latest_time` starts a revocation's days at that clock.
-- `BlobStore.prune_cache` compares the majority's time with the kernel's, so a node with a wrong clock deletes replaced blobs early.
-- A batch of devices is keyed by the credential's name, and runs with its first request's authorization. A name that is revoked and created again could share one.
+- `BlobStore.prune_cache` compares the majority's time with the kernel's, so a node with a wrong clock deletes replaced blobs early. [Fixed](bug-wrong-clock-prunes-cache.md).
+- A batch of devices is keyed by the credential's name, and runs with its first request's authorization. A name that is revoked and created again could share one. [Fixed](bug-batch-mixes-credentials.md).

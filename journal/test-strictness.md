@@ -197,3 +197,12 @@ An independent model-run review read each change that these commits made to an e
 | 3810a73d, 0b7ad242 | A tenth of the seeds ends with a partition, and tests import moved modules | Stricter. The partition has its own random source, and follows the earlier checks |
 
 The other changes to tests only add new ones. The product is weaker than 0.5.0 in one case, which `tests/open_bugs/test_resume_accepts_replaced_batch.py` shows: [a resume without a digest](bug-resume-during-upgrade.md) can accept a retry again.
+
+## Partial reversions
+
+A search compared every hunk of the 329 commits since 0.4.0 with the exact inverse of each earlier hunk of the same source file. It found 50 pairs of commits, among them edcca70e and its repair.
+By their titles and one hunk of each pair, the others are intended: a deferral and its return, or code that a redesign replaced. The search misses a reversion that also edits the same lines.
+
+## The assumption on a compromised gateway node
+
+The guarantees now also say that such a node can issue tokens until the keys are retired. That is no new weakness: in 0.5.0, `maintenance.md` said to rotate the keys "because they can issue tokens", and the keys are unchanged.

@@ -18,6 +18,7 @@ from splitrank.catalog.maintenance import GarbageCollector, run_catalog_maintena
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.device.cache import Cache
+from splitrank.environment import correct_clock, get_monotonic_time, get_unix_time
 from splitrank.model.weights import (
     CATEGORY_BIAS_COUNT,
     FEATURE_COUNT,
@@ -66,6 +67,15 @@ async def test_processes_of_a_node_share_one_download(tmp_path):
         assert await BlobStore(catalog.store, tmp_path / "node").get_blob(reference) == CONTENT
         with pytest.raises(MissingBlobError):
             await BlobStore(catalog.store, tmp_path / "other node").get_blob(reference)
+
+
+async def test_node_with_a_wrong_clock_keeps_a_replaced_blob_for_its_timeout(tmp_path):
+    async with open_catalog(tmp_path, create_items(10)) as catalog:
+        blobs = BlobStore(catalog.store, tmp_path / "cache")
+        await blobs.get_blob(await blobs.put_blob(CONTENT))
+        with correct_clock(get_unix_time() - get_monotonic_time() + 86400):
+            blobs.prune_cache([], 600)
+        assert list((tmp_path / "cache").glob("*.blob"))
 
 
 async def test_head_cannot_commit_a_collected_blob(tmp_path):

@@ -98,3 +98,16 @@ async def test_gateway_follows_the_failover_of_a_device_instead_of_its_own_estim
         assert await send_sync("fast", Failover.COMPLETE) == revision
         await shop.wait_for_return()
         assert await send_sync("slow", Failover.IN_PROGRESS) == RefusalCode.RETRY_ELSEWHERE
+
+
+@pytest.mark.virtual_time
+async def test_app_of_0_5_gets_no_recalled_item_at_its_own_url_after_a_silent_gateway(tmp_path):
+    async with open_shop(tmp_path) as shop:
+        shop.cut_off([node := shop.nodes[2]])
+        await asyncio.sleep(4)
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        results = [await shop.sync(node, "phone", 7)]
+        await asyncio.sleep(3)  # The second gateway is silent. The app's own URL precedes the third.
+        results.append(await shop.sync(node, "phone", 7))
+        assert results == [RefusalCode.RETRY_ELSEWHERE] * 2

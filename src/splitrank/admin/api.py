@@ -231,7 +231,7 @@ def create_application(
         current_actor.set(f"credential:{credential.name}")
         current_scope.set(scope)
         current_authorization.set(
-            Authorization(lambda: verifier.find_credential(secret) is not None, verifier.refresh)
+            Authorization(secret, lambda: verifier.find_credential(secret) is not None, verifier.refresh)
         )
         if scope is not Scope.METRICS:
             await wait_for_settled_time(clock_deadline - get_monotonic_time())

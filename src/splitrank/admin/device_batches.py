@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Hashable, Mapping
 from typing import NamedTuple
 
-from splitrank.access.change_log import current_actor
 from splitrank.access.revocations import MAX_REQUEST_DEVICE_COUNT
 from splitrank.errors import SplitRankError
 from splitrank.runtime.authorization import Authorization, current_authorization
@@ -45,5 +44,5 @@ class DeviceBatcher:
 
         A batch has one credential's requests, so that a revocation of the credential stops it.
         """
-        request = _Request(device_ids, action, current_authorization.get())
-        return await self._batcher.submit_item((key, current_actor.get("")), request)
+        request = _Request(device_ids, action, authorization := current_authorization.get())
+        return await self._batcher.submit_item((key, authorization and authorization.secret), request)

@@ -30,7 +30,7 @@ from splitrank.catalog.blob_contents import (
 )
 from splitrank.catalog.blob_memory import BlobMemory
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
+from splitrank.environment import get_environment, get_machine_time, get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
 from splitrank.files.client import FileStore
 from splitrank.files.holders import FileLostError
@@ -263,7 +263,7 @@ class BlobStore:
         digests = {reference.digest for reference in references}
         for path in self._cache_directory.glob("*.*"):
             with suppress(FileNotFoundError):
-                age_seconds = abs(get_unix_time() - path.stat().st_mtime)
+                age_seconds = abs(get_machine_time() - path.stat().st_mtime)
                 if path.name.partition(".")[0] not in digests and age_seconds >= min_age_seconds:
                     path.unlink()
 

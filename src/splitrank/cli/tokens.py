@@ -43,13 +43,14 @@ def print_token(
 
     Example: splitrank token phone-42 --region DE --order rain-jacket-7
     """
-    from splitrank.cluster.node_clock import load_node_correction
+    from splitrank.cluster.node_clock import load_initial_correction
+    from splitrank.environment.clock import ClockCorrection
 
-    offset_seconds = None
+    correction = ClockCorrection()
     if keys is None:
         keys = SecretFiles((node_config := load_node_config(config)).secrets_directory).token_keys
-        offset_seconds = load_node_correction(node_config).offset_seconds
-    with correct_clock(offset_seconds):
+        correction = load_initial_correction(node_config)
+    with correct_clock(correction.offset_seconds, correction.min_unix_time):
         token = issue_token(
             load_token_keys(keys),
             device,

@@ -10,7 +10,7 @@ from splitrank.catalog.announcements import ANNOUNCEMENT_KEY, PROGRESS_PREFIX
 from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY, MAINTENANCE_LEASE_KEY
 from splitrank.cluster.chunk_sharing import ChunkSharer
-from splitrank.cluster.node_clock import publish_node_correction, save_node_correction
+from splitrank.cluster.node_clock import publish_node_correction, save_majority_times, save_node_correction
 from splitrank.cluster.peers import serve_peers
 from splitrank.cluster.snapshot_sharing import SnapshotFetcher, SnapshotServer
 from splitrank.cluster.store_proxy import create_store_proxy_route, create_stream_route
@@ -65,6 +65,7 @@ async def run_follower(
         get_range = sharer.get_range
     if services or config.store.backend == "etcd":
         services += [membership.run(), publish_node_correction(config, membership)]
+        services.append(save_majority_times(config, membership.clock))
     if not config.is_gateway_node:
         keys = _WORKER_KEYS + _STORE_NODE_KEYS
         services.append(feed.poll_store(store, keys, [MEMBERSHIP_PREFIX], config.time_scale))

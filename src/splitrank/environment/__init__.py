@@ -74,9 +74,10 @@ async def wait_for_settled_time(timeout_seconds: float = math.inf) -> bool:
 
 
 @contextlib.contextmanager
-def correct_clock(offset_seconds: float | None) -> Iterator[None]:
+def correct_clock(offset_seconds: float | None, min_unix_time: float = 0.0) -> Iterator[None]:
     """Give the block, and the tasks that it creates, a fixed `ClockCorrection`."""
-    token = CURRENT_ENVIRONMENT.set(replace(get_environment(), correction=ClockCorrection(offset_seconds)))
+    correction = ClockCorrection(offset_seconds, min_unix_time=min_unix_time)
+    token = CURRENT_ENVIRONMENT.set(replace(get_environment(), correction=correction))
     try:
         yield
     finally:

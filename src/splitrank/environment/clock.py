@@ -32,6 +32,8 @@ class ClockCorrection:
 
     offset_seconds: float | None = None  # Their time minus the monotonic time. None if it is unknown.
     is_settled: bool = True  # False until the node's clock has been compared with the others.
+    min_unix_time: float = 0.0  # What the majority's time was before the node's start, if that is known.
 
     def assign(self, other: "ClockCorrection") -> None:
+        self.min_unix_time = other.min_unix_time
         self.offset_seconds, self.is_settled = other.offset_seconds, other.is_settled

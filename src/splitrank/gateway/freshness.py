@@ -17,6 +17,9 @@ withdrawal. They are then refused with `retry_elsewhere`. If too few voters answ
 times behind a load balancer, and probes are counted apart. A device that still repeats the sync is answered
 from the last catalog, as are its next syncs until another gateway answers one. `/readyz` then still passes,
 because the store nodes may be down.
+
+A read that ends such refusals renews the lease only once the version, the settings and the switches have been
+read too, or after READ_TIMEOUT_SECONDS.
 """
 
 import asyncio
@@ -34,6 +37,7 @@ MAX_MISSED_CHECK_COUNT = 10
 _EVIDENCE_SECONDS = 3.0  # How long a commit or a read shows that the store works.
 _HEARTBEAT_MARGIN_SECONDS = 1.0  # An outage may begin between a heartbeat and the worker's next read.
 _FOLLOWER_SILENCE_SECONDS = 1.5
+_MAX_STATE_AGE_SECONDS = 2.0  # Twice the interval at which the switches are read.
 # Without a leader, no worker can load a withdrawal with a large blob. The feed then resumes after this time.
 REPLICA_EVIDENCE_SECONDS = 10.0
 
@@ -66,6 +70,8 @@ class FreshnessMonitor:
         self._superseding_revision = 0  # The latest withdrawal that another node serves.
         self._replica_revision, self._replica_time = 0, -math.inf
         self._lapse_time: float | None = None  # When a sync first found the lease expired.
+        self._state_time = math.inf  # See `record_state_read`.
+        self._deferral_time: float | None = None  # The start of a read whose renewal awaits `_state_time`.
         # The follower's last progress before it was silent, and the time until which only that counts.
         self._follower_silence = -math.inf, -math.inf
         self._follower_reply_time = -math.inf
@@ -75,7 +81,7 @@ class FreshnessMonitor:
 
     @property
     def expiry_time(self) -> float:
-        return self._confirmed_time + LEASE_SECONDS
+        return self._confirmed_time + LEASE_SECONDS if self._deferral_time is None else -math.inf
 
     @property
     def read_time(self) -> float:
@@ -96,6 +102,9 @@ class FreshnessMonitor:
     def record_read(self, withdrawal_revision: int, start_time: float) -> None:
         """Record a linearizable read of the head that began at `start_time`."""
         if start_time > self._read_time:
+            was_refusing = start_time > self.observation_time + LEASE_SECONDS + READ_TIMEOUT_SECONDS
+            if was_refusing and start_time > self._state_time + _MAX_STATE_AGE_SECONDS:
+                self._deferral_time = start_time
             self._read_time = start_time
             self._pending_read_times[withdrawal_revision] = start_time
             self.record_revision(self.revision)
@@ -107,6 +116,16 @@ class FreshnessMonitor:
             self._superseded_time = get_monotonic_time()
             self._superseding_revision = max(self._superseding_revision, withdrawal_revision)
         self.record_read(withdrawal_revision, start_time)
+
+    def record_state_read(self, start_time: float) -> None:
+        """Record the oldest read of the served version, settings and switches. Call it periodically."""
+        self._state_time = start_time
+        if self._deferral_time is not None and (
+            self._deferral_time <= start_time + _MAX_STATE_AGE_SECONDS
+            or get_monotonic_time() > self._deferral_time + READ_TIMEOUT_SECONDS
+        ):
+            self._deferral_time = None
+            self._confirm_time(self._confirmed_time)
 
     def record_replica_read(self, withdrawal_revision: int) -> None:
         """Record the head of one store member. It renews nothing, but can show that there is no outage."""
@@ -202,7 +221,8 @@ class FreshnessMonitor:
     def _is_store_working(self, now: float) -> bool:
         """Return whether a recent read or commit has not advanced `_confirmed_time`."""
         min_time = max(self._read_time + _HEARTBEAT_MARGIN_SECONDS, now - _EVIDENCE_SECONDS)
-        return self._is_loading(now) or self._get_heartbeat_time() > min_time
+        is_deferred = self._deferral_time is not None
+        return is_deferred or self._is_loading(now) or self._get_heartbeat_time() > min_time
 
     def _is_loading(self, now: float) -> bool:
         if self._replica_revision > self.revision and now < self._replica_time + REPLICA_EVIDENCE_SECONDS:

@@ -19,18 +19,21 @@ _ANSWERED = 255  # As the number of attempts.
 _BALANCED_REFUSAL_COUNT = 4
 # Only some rounds have a probe, so a device whose datagrams are lost picks this node by chance too.
 _PROBE_REFUSAL_COUNT = _BALANCED_REFUSAL_COUNT
-# A new installation has only the app's URLs, and gives up sooner. It counts as having this many.
-FIRST_SYNC_GATEWAY_COUNT = 3
 _EARLY_RETRY_SECONDS = (
     0.25  # The second attempt follows a refusal at once, and the third after 0.33 s or more.
 )
+_HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round.
+_LATE_SECONDS = 1.0  # The SDKs add three round trips to that timeout.
 
 
-def compute_return_seconds(gateway: GatewayConfig, listed_count: int) -> float:
+def compute_return_seconds(
+    gateway: GatewayConfig, listed_count: int, *, is_first_sync: bool = False
+) -> float:
     """Return the time after which a repeated sync shows that its device has tried every listed gateway.
 
-    The app's own URL is tried third, and may lead to a listed node. These are the SDKs' longest backoffs.
-    It applies only to a sync without a Failover, such as those of apps up to 0.5.0.
+    The app's own URL is tried third, and may lead to a listed node. A round lasts until the SDKs'
+    longest backoff or, at a silent gateway, until its timeout. It applies only to a sync without a Failover,
+    such as those of apps up to 0.5.0.
     """
     if listed_count < 2:
         return 0.0
@@ -38,9 +41,11 @@ def compute_return_seconds(gateway: GatewayConfig, listed_count: int) -> float:
         max(gateway.initial_backoff_ms or 1000, 250),
         max(gateway.max_backoff_ms or 30_000, 4000),
     )
-    return (
-        _EARLY_RETRY_SECONDS
-        + sum(min(initial_ms * 3**index, max_ms) for index in range(listed_count - 2)) / 1000
+    if is_first_sync:  # It returns to a URL only after all others, so no timeout can hide one.
+        return _EARLY_RETRY_SECONDS + initial_ms / 1000 * (listed_count > 2)
+    return _EARLY_RETRY_SECONDS + sum(
+        max(min(initial_ms * 3**index, max_ms) / 1000, _HTTPS_TIMEOUT_SECONDS * (index + 1) + _LATE_SECONDS)
+        for index in range(listed_count - 2)
     )
 
 

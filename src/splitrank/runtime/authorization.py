@@ -13,6 +13,7 @@ class RevokedCredentialError(SplitRankError):
 
 
 class Authorization(NamedTuple):
+    secret: str  # It identifies the credential, whose name can be used again after a revocation.
     is_valid: Callable[[], bool]
     refresh_credentials: Callable[[], Awaitable[object]]
 

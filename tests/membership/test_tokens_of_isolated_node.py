@@ -8,7 +8,6 @@ from fixtures.virtual_shop import open_shop
 from splitrank.environment import get_unix_time
 from splitrank.environment.virtual.process import VirtualProcess
 from splitrank.environment.virtual.runner import get_current_process
-from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenVerifier
 from splitrank.runtime.secrets import load_token_keys
@@ -16,7 +15,6 @@ from splitrank.simulation.virtual.machines import get_node_host
 
 
 @pytest.mark.virtual_time
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the node has no other clock to compare with")
 async def test_node_that_starts_alone_with_a_wrong_clock_issues_no_expired_token(tmp_path):
     async with open_shop(tmp_path) as shop:
         node, files, bodies = shop.nodes[0], shop.faults.cluster.secret_files, []
@@ -35,6 +33,6 @@ async def test_node_that_starts_alone_with_a_wrong_clock_issues_no_expired_token
         backend = VirtualProcess(get_current_process().table, get_node_host(node), "backend")
         await backend.start_program(request_token).wait_for_exit()
         [(status, body)] = bodies
-        if status != 503:
-            verifier = TokenVerifier(load_token_keys(files.token_keys))
-            verifier.verify_token(parse_token(body["token"]), get_unix_time())
+        assert status == 200
+        verifier = TokenVerifier(load_token_keys(files.token_keys))
+        verifier.verify_token(parse_token(body["token"]), get_unix_time())
