@@ -6,6 +6,7 @@ python -m benchmarks.independent_check [--nodes 1 3 5] [--seed 1] [--release bui
 import argparse
 import asyncio
 import logging
+import os
 import re
 import shutil
 import sys
@@ -13,8 +14,9 @@ import tempfile
 from functools import partial
 from pathlib import Path
 from random import Random
+from unittest.mock import patch
 
-from benchmarks.independent_check import files, partitions
+from benchmarks.independent_check import disks, files, partitions
 from benchmarks.independent_check.apps import HOST_NAMES
 from benchmarks.independent_check.faults import Nemesis
 from benchmarks.independent_check.operators import list_crashed_commands
@@ -36,13 +38,16 @@ async def record_history(
     resumed_disks=None,
     has_partitions=False,
     host_names=(),
+    has_images=False,
+    has_tls=False,
 ):
     """With `upgrade_name`, the nodes start on the first of `releases`."""
     random, settings = Random(seed), create_settings(node_count, seed)
+    settings["gateway"]["tls_enabled"] = has_tls
     locations = [("", "")]
     if seed % 2 == 0 and not upgrade_name:
         locations = [("near", "a"), ("near", "b"), ("far", "c")]
-    cluster = LocalCluster.create(
+    cluster = (disks.ImageCluster if has_images else LocalCluster).create(
         directory / "cluster", node_count=node_count, locations=locations, settings=settings
     )
     for node in cluster.nodes:
@@ -61,9 +66,14 @@ async def record_history(
     if upgrade_name:
         upgrade = Upgrade(cluster, traffic, directory, releases[0])
         faults.insert(0, (f"{upgrade_name} upgrade", partial(upgrade.run, upgrade_name)))
-    with files.lower_limits():
-        async with cluster:
-            return await traffic.record_history(partial(nemesis.run, faults))
+    authority = str(cluster.secret_files.ca_certificate)
+    trust = {"SSL_CERT_FILE": authority, "NODE_EXTRA_CA_CERTS": authority} if has_tls else {}
+    try:
+        with files.lower_limits(), patch.dict(os.environ, trust):
+            async with cluster:
+                return await traffic.record_history(partial(nemesis.run, faults))
+    finally:
+        await disks.unmount_images(directory)
 
 
 def main():
@@ -77,6 +87,8 @@ def main():
     parser.add_argument("--upgrade", choices=("rolling", "backup"), help="start the nodes on --release too")
     parser.add_argument("--resume", choices=("intact", "old"), help="use `store resume` on such disks")
     parser.add_argument("--partitions", action="store_true", help=partitions.__doc__)
+    parser.add_argument("--images", action="store_true", help=disks.__doc__)
+    parser.add_argument("--tls", action="store_true", help="serve devices over TLS")
     parser.add_argument("--hosts", nargs="+", choices=HOST_NAMES, default=(), help="add native apps")
     arguments = parser.parse_args()
     if arguments.upgrade and not arguments.release:
@@ -99,6 +111,8 @@ def main():
                 resumed_disks=arguments.resume,
                 has_partitions=arguments.partitions,
                 host_names=arguments.hosts,
+                has_images=arguments.images,
+                has_tls=arguments.tls,
             )
         )
         if not (failures := report_failures(history) + list_crashed_commands(directory)):

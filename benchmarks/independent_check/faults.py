@@ -18,10 +18,10 @@ import psutil
 
 from benchmarks.independent_check import files, partitions, wire
 from benchmarks.independent_check.clients import create_first_request
+from benchmarks.independent_check.disks import ImageCluster
 from benchmarks.independent_check.history import Restore
 from benchmarks.independent_check.operators import Command
 from splitrank.admin.operator import open_operator
-from splitrank.cluster.launcher import LocalNode
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import StoreUnavailableError
@@ -35,6 +35,13 @@ async def _run_command(*arguments):
         *arguments, stdout=asyncio.subprocess.DEVNULL, stderr=asyncio.subprocess.DEVNULL
     )
     return await process.wait()
+
+
+async def _replace_data(node, copy=None):
+    directory = node.config.data_directory
+    shutil.rmtree(directory, ignore_errors=directory.is_mount())  # A mount point stays, without entries.
+    if copy:
+        await _run_command("cp", "--archive", "--sparse=always", "--no-target-directory", copy, directory)
 
 
 async def wait_for_next(event):
@@ -102,6 +109,11 @@ class Nemesis:
         if self._minority_count and has_partitions:
             faults["cut off nodes"] = self._cut_off_nodes
             faults["cut single links"] = self._cut_links
+            faults["cut off nodes with gateway nodes on both sides"] = self._cut_off_gateway_nodes
+        if isinstance(self._cluster, ImageCluster):
+            for name, count in ("some", None), ("all", len(self._cluster.store_nodes)):
+                faults[f"{name} nodes lose power"] = partial(self._cut_power, count)
+                faults[f"{name} disks are full"] = partial(self._fill_disks, count)
         if self._minority_count:
             faults["join and lose gateway nodes"] = self._change_gateway_nodes
             faults["change store nodes: replace one"] = self._replace_store_node
@@ -219,10 +231,7 @@ class Nemesis:
 
     async def _damage_disks(self, nodes, disk):
         for node in nodes:
-            shutil.rmtree(node.config.data_directory)
-            if disk == "old":
-                copy = self._random.choice(self._copies[node])
-                await _run_command("cp", "--archive", "--sparse=always", copy, node.config.data_directory)
+            await _replace_data(node, self._random.choice(self._copies[node]) if disk == "old" else None)
 
     async def _replace_disks(self, disk):
         await self._kill(nodes := self._choose_nodes(self._minority_count))
@@ -278,7 +287,7 @@ class Nemesis:
 
     async def _start_old_disks_in_outage(self, neighbor):
         """A store node and a gateway node start with disks from before a removal and a revocation."""
-        await self._start([gateway := await self._cluster.add_gateway_node()])
+        [gateway] = await self._add_gateway_nodes(1)
         await self._cluster.wait_until_ready(2 * RECOVERY_TIMEOUT_SECONDS)
         old, intact, *others = self._choose_nodes(len(self._cluster.store_nodes))
         revoked_name = f"revoked-{len(self._history.faults)}"
@@ -298,11 +307,10 @@ class Nemesis:
         await self._kill([old, gateway, *others, *[intact] * (neighbor != "a running")])
         for node in (old, gateway):
             path = self._directory / f"{node.config.name}-outage-copy"
-            for directory in (access := node.config.secrets_directory / "access", node.config.data_directory):
-                shutil.rmtree(directory, ignore_errors=True)
+            shutil.rmtree(access := node.config.secrets_directory / "access", ignore_errors=True)
             with contextlib.suppress(FileNotFoundError):
                 (path / "access").rename(access)
-            path.rename(node.config.data_directory)
+            await _replace_data(node, path)
         await self._start(restarted := [old, gateway, *[intact] * (neighbor == "a restarted")])
         probes = (self._probe_restarted_node(node, min_revision, revoked_name) for node in restarted)
         with contextlib.suppress(TimeoutError):
@@ -373,13 +381,40 @@ class Nemesis:
         finally:
             partitions.end_partition()
 
-    async def _cut_off_nodes(self):
-        """First a minority with the leader, and then any nodes."""
+    async def _cut_off_nodes(self, gateway_nodes=()):
+        """First a minority with the leader, and then any nodes. `gateway_nodes` are on their side."""
         leader = await self._find_leader()
         others = [each for each in self._cluster.store_nodes if each is not leader]
         for side in ([leader, *self._random.sample(others, self._minority_count - 1)], self._choose_nodes()):
+            side += gateway_nodes
             pairs = list(product(side, [each for each in self._cluster.nodes if each not in side]))
             await self._drop_packets([*pairs, *(pair[::-1] for pair in pairs)])
+
+    async def _cut_off_gateway_nodes(self):
+        """With three of the four, the side of a minority of the voters can have most nodes."""
+        nodes = await self._add_gateway_nodes(4)
+        await self._cluster.wait_until_ready(2 * RECOVERY_TIMEOUT_SECONDS)
+        await self._cut_off_nodes(nodes[:3])
+        await wait_for_health(self._cluster, self._recorder)
+        for node in nodes:
+            await self._cluster.remove_node(node)
+
+    async def _cut_power(self, count):
+        nodes = self._choose_nodes(count)
+        async with self._operators.slots, self._operators.slots:  # A command would outlive its machine.
+            await wait_for_next(self._recorder.acknowledged)
+            for node in nodes:
+                node.cut_power()
+            await asyncio.gather(*(node.restore_power() for node in nodes))
+        await self._sleep_randomly()
+        await self._start(nodes)
+
+    async def _fill_disks(self, count):
+        for node in (nodes := self._choose_nodes(count)):
+            node.fill_disk()
+        await asyncio.sleep(self._random.uniform(3, ABSENCE_SECONDS + 6))
+        for node in nodes:
+            node.free_disk()
 
     async def _cut_links(self):
         pairs = [pair for pair in product(self._cluster.nodes, repeat=2) if pair[0] is not pair[1]]
@@ -556,7 +591,7 @@ class Nemesis:
 
     async def _change_gateway_nodes(self):
         """One is killed or drained, and the other stays through the later faults."""
-        await self._start(nodes := [await self._cluster.add_gateway_node() for _ in range(2)])
+        nodes = await self._add_gateway_nodes(2)
         await self._cluster.wait_until_ready()
         await self._sleep_randomly()
         if self._random.random() < 0.5:
@@ -577,10 +612,18 @@ class Nemesis:
 
     async def _start_added_node(self, output_directory):
         [path] = output_directory.glob("*/node.toml")
-        self._cluster.nodes.insert(len(self._cluster.store_nodes), node := LocalNode(path))
+        self._cluster.nodes.insert(len(self._cluster.store_nodes), node := self._cluster.node_type(path))
+        await self._start_new_node(node)
+
+    async def _start_new_node(self, node):
         if any(each.command_prefix for each in self._cluster.nodes):
             partitions.assign_group_id(node)
         await node.start()
+
+    async def _add_gateway_nodes(self, count):
+        for node in (nodes := [await self._cluster.add_gateway_node() for _ in range(count)]):
+            await self._start_new_node(node)
+        return nodes
 
     async def _add_store_node(self, operator_node, *arguments):
         """The command is suspended and repeated, and every node is killed while the new one joins."""

@@ -41,7 +41,7 @@ class Upgrade:
             start, end, json.loads(output)["version"], time.time(), int(time.time()) + 1
         )
         for node in self._cluster.nodes:
-            shutil.rmtree(node.config.data_directory)
+            shutil.rmtree(node.config.data_directory, ignore_errors=node.config.data_directory.is_mount())
             await self._start_upgraded_node(node)
         await self._operators.run_until_success("store", "restore", self._backup_path)
         await self._operators.run_until_success("credential", "confirm", "admin")

@@ -18,12 +18,47 @@ from splitrank.simulation.server_faults.namespaces import (
 _IMAGE_BYTES = 32 << 30  # The image is a sparse file.
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_NO_LOG_FLUSH = struct.pack("I", 2)
-_FILLER_NAME = "filler"
+FILLER_NAME = "filler"
 # Freezes the directory $0, if it is on the device $1, for $2 seconds at a time until standard input closes.
 _FREEZE_LOOP = """
 cd "$0" && [ "$(stat -c %d .)" = "$1" ] || exit
 while fsfreeze -f .; do read -t "$2"; status=$?; fsfreeze -u .; ((status > 128)) || exit; done
 """
+
+
+async def format_image(image: Path) -> None:
+    with image.open("wb") as file:
+        file.truncate(_IMAGE_BYTES)
+    await run_command("mkfs.ext4", "-q", "-m0", "-N65536", "-Jsize=16", "-Elazy_journal_init=1", image)
+
+
+@contextlib.contextmanager
+def _open_file_system(directory: Path, device: int | None) -> Iterator[int]:
+    """Yield a descriptor of the image `device`, mounted at `directory`. Every fault acts through one.
+
+    A shutdown or a freeze affects the whole file system that holds a path, so on a directory that is no
+    longer a mount point it would affect the host's.
+    """
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        if os.fstat(descriptor).st_dev != device:
+            raise FaultNotExercisedError(f"{directory} is no longer on the harness's own image")
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def shut_down_file_system(directory: Path, device: int | None) -> None:
+    """Stop it without writing its journal or page cache. Every later write fails."""
+    with _open_file_system(directory, device) as descriptor:
+        fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, _EXT4_NO_LOG_FLUSH)
+
+
+def fill_file_system(directory: Path, device: int | None) -> None:
+    with _open_file_system(directory, device) as descriptor, contextlib.suppress(OSError):
+        filler = os.open(FILLER_NAME, os.O_WRONLY | os.O_CREAT, dir_fd=descriptor)
+        with open(filler, "wb"):
+            os.posix_fallocate(filler, 0, _IMAGE_BYTES)  # Allocates all that is free, then fails.
 
 
 class MachineDisks:
@@ -41,11 +76,7 @@ class MachineDisks:
 
     async def create(self) -> None:
         for image in self._images.values():
-            with image.open("wb") as file:
-                file.truncate(_IMAGE_BYTES)
-            await run_command(
-                "mkfs.ext4", "-q", "-m0", "-N65536", "-Jsize=16", "-Elazy_journal_init=1", image
-            )
+            await format_image(image)
         await self._mount()
 
     async def _mount(self) -> None:
@@ -54,26 +85,9 @@ class MachineDisks:
             await self.namespace.run_command("mount", "-o", "loop,noinit_itable", image, directory)
             self._devices[directory] = self.namespace.resolve_path(directory).stat().st_dev
 
-    @contextlib.contextmanager
-    def _open_file_system(self, directory: Path) -> Iterator[int]:
-        """Yield a descriptor of the image mounted at `directory`. Every fault acts through one.
-
-        A shutdown or a freeze affects the whole file system that holds a path, so on a directory that is no
-        longer a mount point it would affect the host's.
-        """
-        descriptor = os.open(self.namespace.resolve_path(directory), os.O_RDONLY)
-        try:
-            if os.fstat(descriptor).st_dev != self._devices.get(directory):
-                raise FaultNotExercisedError(f"{directory} is no longer on the harness's own image")
-            yield descriptor
-        finally:
-            os.close(descriptor)
-
     def cut_power(self) -> None:
-        """Stop the file systems without writing their journal or page cache. Every later write fails."""
         for directory in reversed(self._images):
-            with self._open_file_system(directory) as descriptor:
-                fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, _EXT4_NO_LOG_FLUSH)
+            shut_down_file_system(self.namespace.resolve_path(directory), self._devices.get(directory))
 
     async def remount(self) -> None:
         self._devices.clear()
@@ -82,14 +96,11 @@ class MachineDisks:
 
     def fill(self) -> None:
         for directory in self._images:
-            with self._open_file_system(directory) as descriptor, contextlib.suppress(OSError):
-                filler = os.open(_FILLER_NAME, os.O_WRONLY | os.O_CREAT, dir_fd=descriptor)
-                with open(filler, "wb"):
-                    os.posix_fallocate(filler, 0, _IMAGE_BYTES)  # Allocates all that is free, then fails.
+            fill_file_system(self.namespace.resolve_path(directory), self._devices.get(directory))
 
     def remove_filler(self) -> None:
         for directory in self._images:
-            self.namespace.resolve_path(directory / _FILLER_NAME).unlink(missing_ok=True)
+            self.namespace.resolve_path(directory / FILLER_NAME).unlink(missing_ok=True)
 
     @contextlib.asynccontextmanager
     async def delay_writes(self, delay_seconds: float) -> AsyncIterator[None]:
