@@ -39,4 +39,4 @@ Five voters, elections under load and an external etcd were not run on real proc
 | `test_node_with_a_corrupt_receipt_key_serves_no_device_until_it_is_repaired` | **Slightly weaker** with three nodes: `<=` also passed if the status lacked the other two. Left to the review of the clocks |
 | `test_sale_keeps_its_end_after_a_change_through_a_restarted_node_whose_clock_is_ahead` | **Weaker**: 3 tries of its race instead of 6. Left to the review of the clocks |
 
-The open wrong answers have tests in `tests/open_bugs/test_gateway_answers_from_old_state.py`.
+The wrong answers that it left open have since been fixed: [an old app](bug-silent-gateway-misleads-estimate.md), [old switches](bug-old-switches-after-partition.md) and expirations.
