@@ -15,5 +15,6 @@ of its order if an unused column calls it a gift card, a coupon or the like, and
 The column's name tells the two apart: `refund_to` or `reason` describes a refund, and `name`, `note` or `coupon_code` a line. A column such as `tender` fits both, so the file is refused with both remedies.
 A column that decides is no longer reported as ignored, because following that warning with `--column ignore=name` voided the order again.
 
-**Not changed.** A negative line with no item and no description cannot be told from a refund, and stays one. In an experiment's report, such lines still reduce the
+**Not changed.** A negative line with no item and no description cannot be told from a refund, and stays one: `1,shoe,50.00` followed by `1,,-50.00` is the whole record of a refunded shoe, and of one that a gift card paid for. Refusing it was rejected on paper, because
+the manual documents that form of a refund, and the error only omits a purchase from the related items. In an experiment's report, such lines still reduce the
 order's revenue, as the file states.

@@ -44,7 +44,7 @@ Of 400 shuffled streams of six changes, with no recent changes kept, these many 
 | `skus` with a price | 28 | 3 | Whether some variant still had the product's sale, or stock |
 
 Each needs the state before a change that is no longer kept. Marking a sale as new when it leaves the window was rejected on paper: a late change with the same amount would then restart an ended sale.
-So was letting a passed `sale_end` clear the sale, which a feed that restates the amount would restart. `test_late_product_changes.py` has the first two as expected failures.
+So was letting a passed `sale_end` clear the sale, which a feed that restates the amount would restart. [A second state](bug-late-change-beyond-window.md) later fixed the first two where no dropped change matters.
 
 ## Cost
 

@@ -289,3 +289,38 @@ async def test_change_reaches_a_sku_that_a_request_gave_to_a_new_product(tmp_pat
             await shop.send_event("vest", skus=["V", sku])
             await shop.send_event(sku, price="9")
         assert await shop.list_prices() == {"shirt": "25", "vest": "9", "mug": "12"}
+
+
+@pytest.mark.parametrize("is_prepared", [None, False, True])
+@pytest.mark.parametrize("other_rows", ["", "V,vest,Vest,40,true,1\n"])
+async def test_import_applies_the_later_change_of_a_sku_that_it_stops_sharing(
+    tmp_path, is_prepared, other_rows
+):
+    content = format_rows({"S": 20, "M": 25}) + other_rows
+    async with open_shop(tmp_path, content + "S,vest,Vest,45,true,1\n") as shop:
+        if is_prepared is None:
+            await shop.send_event("S", 5, available=False)
+            await shop.import_file(content, 4)
+        else:
+            async with shop.run_import(content, is_prepared):
+                await shop.send_event("S", 5, available=False)
+        assert (await shop.list_prices())["shirt"] == "25"
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+async def test_change_reaches_a_sku_that_moves_to_a_product_which_the_file_lacks(tmp_path, is_prepared):
+    async with open_shop(tmp_path, format_rows(SIZES)) as shop:
+        async with shop.run_import(format_rows({"M": 25}), is_prepared):
+            await shop.send_event("vest", title="Vest", price="40", skus=["S"])
+            await shop.send_event("S", price="9")
+        assert await shop.list_prices() == {"shirt": "25", "vest": "9", "mug": "12"}
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+async def test_import_gives_no_earlier_change_to_a_product_that_shares_a_sku_later(tmp_path, is_prepared):
+    content = format_rows(SIZES) + "V,vest,Vest,{},true,1\n"
+    async with open_shop(tmp_path, content.format(41)) as shop:
+        async with shop.run_import(content.format(40), is_prepared):
+            await shop.send_event("S", 1, price="9")
+            await shop.send_event("vest", 2, skus=["V", "S"])
+        assert await shop.list_prices() == {"shirt": "9", "vest": "40", "mug": "12"}

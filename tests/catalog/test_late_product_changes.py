@@ -1,12 +1,14 @@
 """Late changes whose effect depends on the state that preceded a newer one: sale dates and new variants."""
 
+from itertools import permutations
+
 import pytest
 
 from fixtures.catalog_files import StoredCatalog
+from splitrank.catalog.patches import describe_item
 from splitrank.catalog.source_versions import MAX_RECENT_COUNT
 
 UNIX_TIME = 3_000_000_000
-BEYOND_WINDOW = pytest.mark.xfail(strict=True, reason="the state before an older change is not kept")
 
 
 @pytest.fixture
@@ -44,7 +46,7 @@ def test_order_does_not_matter_beyond_the_window(catalog, is_late, skus, older, 
     assert deliver_changes(catalog, skus, older, newer, is_late=is_late) == expected
 
 
-@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=BEYOND_WINDOW)])
+@pytest.mark.parametrize("is_late", [False, True])
 @pytest.mark.parametrize(
     ("skus", "older", "newer", "expected"),
     [
@@ -55,6 +57,56 @@ def test_order_does_not_matter_beyond_the_window(catalog, is_late, skus, older, 
 )
 def test_change_that_reads_earlier_prices_beyond_the_window(catalog, is_late, skus, older, newer, expected):
     assert deliver_changes(catalog, skus, older, newer, is_late=is_late) == expected
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_late_sale_with_the_same_amount_stays_ended_beyond_the_window(catalog, is_late):
+    older = {"sale_price": "15", "sale_end": UNIX_TIME - 5}
+    assert deliver_changes(catalog, "SM", older, {"sale_price": "15"}, is_late=is_late) == "20"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-change-beyond-window.md")
+def test_late_variant_copies_the_price_of_its_version_beyond_the_window(catalog):
+    for version in range(2, MAX_RECENT_COUNT + 4):
+        send_change(catalog, version, "S", price=str(30 + version))
+    send_change(catalog, 1, "p", skus=["S", "L"])
+    assert catalog.list_prices() == {"p": "20"}
+
+
+@pytest.mark.parametrize("fields", [{"price": "9"}, {"available": False}], ids=str)
+def test_late_change_reaches_the_product_that_had_a_sku_alone(catalog, fields):
+    send_change(catalog, 1, "M", price="25")
+    send_change(catalog, 3, "q", title="Q", price="40", skus=["S"])
+    send_change(catalog, 2, "S", **fields)
+    send_change(catalog, 4, "S", price="5")  # It names neither.
+    assert catalog.list_prices() == {"p": fields.get("price", "25"), "q": "40"}
+
+
+@pytest.mark.parametrize("versions", [*permutations((1, 2, 3))], ids=str)
+def test_change_of_a_sku_misses_the_product_that_shares_it_later(catalog, versions):
+    changes = {1: ("p", {"skus": ["L"]}), 2: ("L", {"price": "9"}), 3: ("q", {"skus": ["L"]})}
+    send_change(catalog, None, "q", title="Q", price="40", skus=["V"])
+    for version in versions:
+        send_change(catalog, version, changes[version][0], **changes[version][1])
+    assert catalog.list_prices() == {"p": "9", "q": "40"}
+
+
+@pytest.mark.parametrize("version", [1, 3])
+def test_skipped_removal_of_a_shared_sku_takes_no_effect_later(catalog, version):
+    send_change(catalog, None, "M", price="25")
+    send_change(catalog, 2, "q", title="Q", price="40", skus=["S"])
+    send_change(catalog, version, "S", available=True)
+    assert catalog.send_request(removed_item_ids=["S"]).unknown_item_ids == ["S"]
+    catalog.send_request(removed_item_ids=["q"])
+    assert catalog.list_prices() == {"p": "20"}
+
+
+def test_item_that_is_sent_back_with_dates_but_no_sale_keeps_the_other_sales(catalog):
+    send_change(catalog, None, "S", price="10", sale_end=UNIX_TIME - 5)
+    send_change(catalog, None, "M", sale_price="15")
+    catalog.send_request(upserts=[describe_item(catalog["p"]) | {"title": "New"}])
+    send_change(catalog, None, "S", available=False)
+    assert catalog.list_prices() == {"p": "15"}
 
 
 def test_late_sale_price_keeps_the_end_that_had_not_passed_when_a_newer_change_arrived(catalog):

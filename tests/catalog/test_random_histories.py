@@ -8,8 +8,9 @@ from functools import partial
 import msgspec
 import pytest
 
-from fixtures.catalog import open_catalog, pause_build
-from fixtures.catalog_histories import RandomShop
+from fixtures.catalog import CatalogUnderTest, open_catalog, pause_build
+from fixtures.catalog_histories import PRODUCT_IDS, SKUS, RandomShop
+from fixtures.catalog_model import is_running
 from fixtures.seeds import list_seeds
 from splitrank.admin.catalog_api import CatalogChangesBody
 from splitrank.catalog.differences import create_change, list_operations
@@ -20,6 +21,14 @@ from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.catalog.readers.partial_files import read_partial_catalog
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.store.sqlite import SqliteStore
+
+REGRESSION_SEEDS = (46, 53, 54, 130, 182, 232, 283, 309, 461, 1053, 1105, 3303)
+
+
+def read_price(offer):
+    sale_price = is_running((offer.sale_start, offer.sale_end)) and offer.sale_price
+    return float(sale_price or offer.price or 0), offer.currency
 
 
 class WriterDriver:
@@ -75,17 +84,36 @@ class WriterDriver:
 
     async def fetch_tiles(self, region):
         items = await self._catalog.get_served_items(region=region)
-        return {
-            item_id: (each.display.title, float(each.offer.sale_price or each.offer.price or 0))
-            for item_id, each in items.items()
-        }
+        return {item_id: (each.display.title, *read_price(each.offer)) for item_id, each in items.items()}
+
+
+class StoredItemDriver(WriterDriver):
+    """It reads the tiles from the stored items, which takes a fifth of the time."""
+
+    async def fetch_tiles(self, region):
+        items = await self._catalog.writer.find_products((*PRODUCT_IDS, *SKUS), ())
+        offers = ((each, each.resolve_offer(region)) for each in items)
+        return {item.item_id: (item.title, *read_price(offer)) for item, offer in offers if offer.available}
 
 
 @pytest.mark.parametrize("seed", list_seeds(24))
 async def test_random_history_gives_the_results_of_the_model(tmp_path, seed):
     async with open_catalog(tmp_path) as catalog:
-        shop = RandomShop(seed, WriterDriver(catalog, tmp_path))
-        try:
-            await shop.run_history(round_count=4)
-        finally:
-            print(*shop.trace, sep="\n")
+        await run_history(seed, WriterDriver(catalog, tmp_path))
+
+
+@pytest.mark.parametrize("seed", list_seeds(0, regression_seeds=REGRESSION_SEEDS))
+async def test_random_history_stores_the_items_of_the_model(tmp_path, seed):
+    catalog = CatalogUnderTest(SqliteStore(tmp_path / "store.sqlite3"), tmp_path)
+    try:
+        await run_history(seed, StoredItemDriver(catalog, tmp_path))
+    finally:
+        await catalog.store.close()
+
+
+async def run_history(seed, driver):
+    shop = RandomShop(seed, driver)
+    try:
+        await shop.run_history(round_count=4)
+    finally:
+        print(*shop.trace, sep="\n")

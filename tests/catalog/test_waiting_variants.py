@@ -80,3 +80,12 @@ def test_removed_variant_of_regional_rows_returns_only_where_it_has_a_price(regi
     assert list_regional_prices(regional_catalog) == [None, None, None]
     regional_catalog.send_request(upserts=[{"item_id": "S", "offers": {"DE": {"price": "5"}}}])
     assert list_regional_prices(regional_catalog) == [None, "5", None]
+
+
+def test_removed_waiting_variant_returns_like_a_new_one(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file("item_id,item_group_id,title,price\nS,shirt,Shirt,10\nM,shirt,Shirt,20\n")
+    catalog.send_upsert("shirt", skus=["M", "L"])
+    catalog.send_request(removed_item_ids=["L"])
+    catalog.send_upsert("shirt", skus=["L"])
+    assert catalog.list_prices() == {"shirt": "20"}

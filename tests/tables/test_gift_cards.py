@@ -85,3 +85,8 @@ def test_column_that_describes_a_gift_card_is_not_reported_as_ignored(tmp_path):
     warnings = []
     list_items(tmp_path, AMOUNTS + "1,,Gift card,1,-50.00\n", report_warning=warnings.append)
     assert not any("'name'" in each for each in warnings)
+
+
+def test_word_for_no_refunded_quantity_leaves_the_purchase(tmp_path):
+    text = "order_id,sku,quantity,qty_refunded\n1,shoe,1,no\n1,hat,1,1\n1,cap,1,0.0\n"
+    assert list_items(tmp_path, text) == ["shoe", "cap"]

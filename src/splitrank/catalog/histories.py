@@ -116,7 +116,8 @@ def _compact_entry(entry: HistoryEntry, unix_time: float) -> HistoryEntry | None
     if age_seconds > RECENT_SECONDS and changes[-1].item == changes[-1].patch == _NULL:
         history = _HISTORY_DECODER.decode(entry.history)
         return encode_history(
-            entry.item_id, replace(history, changes=history.changes[-1:], recent_count=0, base=None)
+            entry.item_id,
+            replace(history, changes=history.changes[-1:], recent_count=0, base=None, checkpoint=None),
         )
     return entry
 

@@ -89,8 +89,8 @@ def split_changes(
 
 def list_later_skus(
     history: History, import_number: int, source_version: int | None, rules: ChangeRules
-) -> set[str]:
-    """Return the SKUs that a product has got from the changes that follow an import.
+) -> dict[str, int]:
+    """Return the SKUs that a product has got from the changes that follow an import, and at which versions.
 
     Their former product has them until the import, so their own changes may have missed this one.
     """
@@ -98,10 +98,11 @@ def list_later_skus(
     indexes = [
         index for index, each in enumerate(changes) if follows_import(each, import_number, source_version)
     ]
-    skus = {sku for index in indexes for sku in list_stated_skus(changes[index].upsert)}
+    later = (changes[index] for index in reversed(indexes))
+    skus = {sku: each.source_version for each in later for sku in list_stated_skus(each.upsert)}
     with suppress(CatalogError):
         if skus and (earlier := apply_upserts(history.base, changes, rules, older_count, indexes[0])):
-            skus.difference_update(earlier.skus)
+            return {sku: skus[sku] for sku in skus.keys() - earlier.skus}
     return skus
 
 
@@ -128,7 +129,9 @@ def apply_import(
         lost_skus = {*(item.skus if item else ())}.difference(new_item.skus if new_item else ())
         later = [replace(each, awaits_sku=False) if each.named_sku in lost_skus else each for each in later]
         changes = (*(preceding if earlier else ()), *later)
-        new_history = replace(history, changes=changes, recent_count=len(later), base=imported)
+        new_history = replace(
+            history, changes=changes, recent_count=len(later), base=imported, checkpoint=None
+        )
         new_history = drop_overwritten_changes(new_history)
     elif earlier and not (is_repetition and new_item == item):
         new_history = restore_base(item, history, rules, is_used=False)

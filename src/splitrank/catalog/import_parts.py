@@ -64,7 +64,8 @@ class ComparedPart:
     result: ChangeResult  # Without its revision.
     change_count: int
     has_changed_history: bool
-    # The new SKUs with a later change that has found an item. Another part may keep that item.
+    # The SKUs with a later change that may belong to an item of another part: the new ones whose change has
+    # found an item, and the lost ones whose change has not.
     contested_skus: list[str]
     has_description: bool  # Whether any imported item has one.
     changes: memoryview  # Encoded _Changes.
@@ -127,6 +128,13 @@ class ImportBase:
                 ):
                     yield sku
 
+    def _list_released_skus(self, entries: Iterable[SourceEntry], stored: StoredItems) -> Iterator[str]:
+        for entry in entries if stored.histories.entries else ():
+            old = stored.entries[entry.item_id].item
+            for sku in {*(old.skus if old else ())}.difference(entry.item.skus if entry.item else ()):
+                if any(each.is_pending for each in stored.histories.get_history(sku).changes):
+                    yield sku
+
     def compare_part(self, key_range: KeyRange, imported: ImportedItems) -> Comparison[ComparedPart]:
         item_ids, stored = [item.item_id for item in imported.items], {}
         if self.tables:
@@ -134,7 +142,8 @@ class ImportBase:
             stored = find_entries(self.tables, item_ids) | find_entries_by_keys(self.tables, other_keys)
         stored_items = (entry.item for entry in stored.values() if entry.item)
         histories = self.find_histories([*item_ids, *stored], chain(imported.items, stored_items))
-        differences = self.resolve_items(imported, StoredItems(stored, histories), self.rules)
+        base_items = StoredItems(stored, histories)
+        differences = self.resolve_items(imported, base_items, self.rules)
         entries = differences.removals + differences.updates
         added = sorted(differences.added_items, key=compute_numbering_key)
         items = [*(entry.item for entry in entries if entry.item), *added]
@@ -148,7 +157,10 @@ class ImportBase:
             result=differences.create_result(0),
             change_count=differences.change_count,
             has_changed_history=bool(differences.histories),
-            contested_skus=[*self._list_contested_skus(owners, StoredItems(stored, histories))],
+            contested_skus=[
+                *self._list_contested_skus(owners, base_items),
+                *self._list_released_skus(entries, base_items),
+            ],
             has_description=any(map(has_description, imported.items)),
             changes=memoryview(msgspec.msgpack.encode(changes)),
             histories=memoryview(msgspec.msgpack.encode([*differences.histories.values()])),

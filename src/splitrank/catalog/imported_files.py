@@ -2,13 +2,12 @@
 
 import dataclasses
 from collections import ChainMap, defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from splitrank.catalog.histories import Histories, HistoryEntry, encode_history
 from splitrank.catalog.identifiers import normalize_sku
@@ -17,14 +16,12 @@ from splitrank.catalog.import_parts import ComparedPart, ImportBase
 from splitrank.catalog.import_sources import ImportSource
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.journal import JournalEntry, replay_operations
-from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.journal_replay import SkuOwners, list_targets, merge_journal
+from splitrank.catalog.resolver import Resolver
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.sku_changes import (
     choose_product,
-    list_stated_skus,
     mark_redirections,
-    redirect_operation,
-    restore_sku_operation,
 )
 from splitrank.catalog.source import (
     SourceEntry,
@@ -37,14 +34,6 @@ from splitrank.catalog.source import (
     find_skus,
     select_entries,
 )
-from splitrank.catalog.source_versions import (
-    AcceptedChange,
-    History,
-    Operation,
-    apply_upserts,
-    complete_item,
-    mark_new_prices,
-)
 from splitrank.catalog.stored_items import StoredItems
 
 
@@ -55,6 +44,7 @@ class LaterChanges(NamedTuple):
     histories: Mapping[str, HistoryEntry]
     recalled_names: frozenset[str]  # Those whose recall has started or ended.
     journal: Sequence[JournalEntry]  # Since the import's registration.
+    stored: StoredItems  # The catalog after all of them.
 
 
 class Replay(NamedTuple):
@@ -94,7 +84,7 @@ class PreparedImport:
         base_entries = find_entries(self.base.tables, names)
         imported = select_entries(names, find_last_entries([self.table], names), base_entries)
         added_ids = (name for name, entry in later.entries.items() if entry.item and name not in base_entries)
-        stated_ids = (each.item_id for each, _ in later.journal if each.upsert and not each.name)
+        stated_ids = (each.item_id for each, *_ in later.journal if each.upsert and not each.name)
         return {*imported, *added_ids, *stated_ids}.intersection(names)
 
     def replay_changes(self, later: LaterChanges, rules: ChangeRules) -> Replay:
@@ -105,17 +95,20 @@ class PreparedImport:
             histories={key: each for key, each in later.histories.items() if each != base_histories.get(key)},
         )
         history_names = {*later.histories, *(name for part in self.parts for name in part.contested_skus)}
-        names = history_names.union(each.name for each, _ in later.journal if each.name)
+        names = history_names.union(each.name for each, *_ in later.journal if each.name)
         named_ids = self._select_item_ids(names, later)
         product_ids = self._find_products(names - named_ids)
         operations = defaultdict(list)
-        owners = _SkuOwners(product_ids)
-        for journaled, unix_time in later.journal:
-            for operation in _list_targets(journaled, named_ids, owners):
-                operations[operation.item_id].append(JournalEntry(operation, unix_time))
+        owners = SkuOwners(product_ids)
+        for journaled, unix_time, _ in later.journal:
+            for operation in list_targets(journaled, named_ids, owners):
+                operations[operation.item_id].append(
+                    JournalEntry(operation, unix_time, operation is not journaled)
+                )
                 owners.record_operation(operation)
         skus = history_names & product_ids.keys()
-        versioned_ids = {*later.histories, *(product_ids[sku] for sku in skus)}
+        shared_skus = self._find_shared_skus(history_names, later.stored)
+        versioned_ids = {*later.histories, *(product_ids[sku] for sku in skus)}.union(*shared_skus.values())
         recalled_ids = find_skus(self._find_sku_owners(later.recalled_names), later.recalled_names)
         item_ids = sorted({*operations, *later.entries, *versioned_ids, *later.recalled_names, *recalled_ids})
         versioned_ids.update(self.base.find_histories(item_ids).entries, self.histories.keys() & item_ids)
@@ -135,7 +128,37 @@ class PreparedImport:
             replay.items[item_id] = item
         if versioned_ids:
             self._import_again(versioned_ids, skus, later, operations, rules, replay)
+        if shared_skus:
+            self._adopt_pending_changes(shared_skus, later.stored, rules, replay)
         return replay
+
+    def _find_shared_skus(self, names: Collection[str], stored: StoredItems) -> dict[str, Collection[str]]:
+        """Return the products of each of `names` that has pending changes, and several products."""
+        stored.load_names(names)
+        skus = [
+            name
+            for name in names
+            if any(each.is_pending for each in stored.histories.get_history(name).changes)
+        ]
+        stored.load_owners(skus)
+        return {sku: owner_ids for sku in skus if len(owner_ids := stored.list_owner_ids(sku)) > 1}
+
+    def _adopt_pending_changes(
+        self, skus: Collection[str], stored: StoredItems, rules: ChangeRules, replay: Replay
+    ) -> None:
+        """Apply the later changes of each of `skus` that the import leaves to one product."""
+        number, version = self.base.number, self.base.source_version
+        entries = {item_id: SourceEntry(item_id, 0, item) for item_id, item in replay.items.items()}
+        histories = dataclasses.replace(
+            stored.histories,
+            entries=ChainMap(replay.histories, stored.histories.entries),
+            min_version=max(stored.histories.min_version, self.base.min_source_version),
+        )
+        resolver = Resolver(StoredItems(entries, histories), rules, None)
+        for sku in sorted(skus):
+            resolver.adopt_pending_changes(sku, lambda each: follows_import(each, number, version))
+        replay.items.update(resolver.items)
+        replay.histories.update(resolver.encode_histories())
 
     def _import_again(
         self,
@@ -169,7 +192,7 @@ class PreparedImport:
                     _, changes = split_changes(current_item, history, base.number, base.source_version)
                     if changes and item_id in differences.histories:
                         history = Histories(differences.histories, histories.min_version).get_history(item_id)
-                    item = _merge_journal(item, journaled, changes, history, current_item, rules)
+                    item = merge_journal(item, journaled, changes, history, current_item, rules)
                 replay.items[item_id] = item
                 replay.histories.update(differences.histories)
 
@@ -181,76 +204,3 @@ class PreparedImport:
                 histories.get_history(sku), lambda each: follows_import(each, number, version)
             )
             histories.entries[sku] = encode_history(sku, history)
-
-
-def _merge_journal(
-    item: CatalogItem | None,
-    journal: Sequence[JournalEntry],
-    changes: Sequence[AcceptedChange],
-    history: History,
-    current_item: CatalogItem | None,
-    rules: ChangeRules,
-) -> CatalogItem | None:
-    """Return `item` with the entries of `journal` that it lacks. No change may apply twice.
-
-    `item` and `history` are the result of the import and of the versioned `changes` that follow it.
-    """
-    if not changes:
-        return replay_operations(item, journal, current_item, rules)
-    if len(changes) <= history.recent_count:  # These include the changes of SKUs that the import has moved.
-        changes = [replace(each, uses_edit=True) for each in history.changes[history.older_count :]]
-    upserts = [
-        (index, mark_new_prices(each.patch) if each.patch else each.item)
-        for index, each in enumerate(changes)
-        if each.is_unversioned
-    ]
-    missing_entries: dict[int, list[JournalEntry]] = {}  # By the index of the change that they precede.
-    for entry in reversed(journal):
-        if upserts and upserts[-1][1] == entry.operation.upsert:
-            upserts.pop()
-        else:
-            missing_entries.setdefault(upserts[-1][0] + 1 if upserts else 0, []).insert(0, entry)
-    if not missing_entries:
-        return item
-    draft, start_index = history.base, 0
-    for index in sorted(missing_entries):
-        draft = apply_upserts(draft, changes, rules, start_index, index)
-        draft, start_index = replay_operations(draft, missing_entries[index], current_item, rules), index
-    return complete_item(apply_upserts(draft, changes, rules, start_index), rules)
-
-
-class _SkuOwners:
-    """The products of SKUs at a position of the journal. `product_ids` has those of the import, by name."""
-
-    def __init__(self, product_ids: Mapping[str, str]) -> None:
-        self._owner_ids: dict[str, set[str]] = defaultdict(set)
-        self._skus: dict[str, set[str]] = defaultdict(set)  # By `item_id`.
-        for name, product_id in product_ids.items():
-            self._add_skus(product_id, [normalize_sku(name)])
-
-    def _add_skus(self, product_id: str, skus: Sequence[str]) -> None:
-        self._skus[product_id].update(skus)
-        for sku in skus:
-            self._owner_ids[sku].add(product_id)
-
-    def record_operation(self, operation: Operation) -> None:
-        upsert = operation.upsert
-        if not isinstance(upsert, ItemPatch) or (upsert.values.get("skus") and not upsert.variants):
-            for sku in self._skus.pop(operation.item_id, ()):
-                self._owner_ids[sku].discard(operation.item_id)
-        self._add_skus(operation.item_id, list_stated_skus(upsert))
-
-    def find_product(self, name: str) -> str | None:
-        owner_ids = self._owner_ids.get(normalize_sku(name), ())
-        return next(iter(owner_ids)) if len(owner_ids) == 1 else None
-
-
-def _list_targets(operation: Operation, item_ids: Collection[str], owners: _SkuOwners) -> Iterator[Operation]:
-    """Yield `operation`, and what its name means after the import. A product ignores a SKU that it lacks."""
-    yield operation
-    name = operation.name
-    if (
-        target_id := name if name in item_ids else owners.find_product(name)
-    ) and target_id != operation.item_id:
-        named = operation if name == operation.item_id else restore_sku_operation(operation)
-        yield named if target_id == name else redirect_operation(named, target_id)

@@ -9,6 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from splitrank.catalog.blobs import COMMITTED, BlobReference, delete_blob
+from splitrank.catalog.changes import load_lookup
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     ChangeResult,
@@ -53,6 +54,7 @@ from splitrank.catalog.segments import (
 from splitrank.catalog.sequence_delta import SequenceDelta
 from splitrank.catalog.source import SourceEntry, SourceTable
 from splitrank.catalog.source_versions import check_source_version
+from splitrank.catalog.stored_items import StoredItems
 from splitrank.catalog.view import CatalogView
 from splitrank.store.interface import Store
 
@@ -350,6 +352,7 @@ class Importer:
                 await builder.load_later_histories(base_head, Histories(), head),
                 rules.recalled_item_ids ^ base.rules.recalled_item_ids,
                 await self._journal.read_entries(head),
+                await load_lookup(builder, head) if head.histories else StoredItems({}),
             )
             replay = await asyncio.to_thread(prepared.replay_changes, changes, rules)
             head = cancel_earlier_imports(head)

@@ -10,7 +10,7 @@ import zlib
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
-from itertools import repeat
+from itertools import dropwhile, repeat
 from typing import NamedTuple
 
 import msgspec
@@ -49,6 +49,7 @@ _import_id: ContextVar[bytes] = ContextVar("import_id", default=b"")
 class JournalEntry(NamedTuple):
     operation: Operation
     unix_time: float | None  # When it was accepted.
+    is_redirected: bool = False  # Only the import makes its name reach this item.
 
 
 class _Record(msgspec.Struct, array_like=True):
@@ -210,14 +211,17 @@ def replay_operations(
     """Return `imported` after `operations`.
 
     `current`, their result without the import, is kept whole if they add an item that the import lacks, or
-    if their fields and the import's are invalid together.
+    if their fields and the import's are invalid together. In the first case, it gets those that it missed.
     """
     item = imported and rules.restrict_item(imported)
     try:
-        for operation, unix_time in operations:
+        for operation, unix_time, _ in operations:
             upsert = operation.upsert
             original_rules = dataclasses.replace(rules, unix_time=unix_time or rules.unix_time)
             item = None if upsert is None else original_rules.apply_upsert(item, upsert)
-        return item and (check_item(rules.restrict_item(item)) if imported else current)
+        if imported or not item:
+            return item and check_item(rules.restrict_item(item))
+        missed = [*dropwhile(lambda each: not each.is_redirected, operations)]
+        return replay_operations(current, missed, current, rules) if current and missed else current
     except CatalogError:
         return current

@@ -9,6 +9,7 @@ import dataclasses
 from collections import ChainMap
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -36,6 +37,7 @@ from splitrank.catalog.source_versions import (
     Outcome,
     apply_change,
     cancel_awaiting_changes,
+    find_earlier_state,
     is_superseded,
     record_redirection,
 )
@@ -109,16 +111,20 @@ class Resolver:
         old_skus, skus = old.skus if old else (), outcome.item.skus if outcome.item else ()
         stated_skus = () if self.is_import else _list_new_statements(operation, old, history, outcome)
         new_skus = {*skus}.difference(old_skus) if skus != old_skus else set()
+        later_skus: dict[str, int] = {}
         if outcome.is_outdated and stated_skus:  # The product may have had them for longer than was known.
             new_skus = {*skus}
         elif self._import_number is not None and history.changes:
-            new_skus |= list_later_skus(history, self._import_number, operation.source_version, self.rules)
-        if new_skus and (adoptions := self._adopt_changes(new_skus, operation)):
+            later_skus = list_later_skus(history, self._import_number, operation.source_version, self.rules)
+            new_skus.update(later_skus)
+        if new_skus and (adoptions := self._adopt_changes(new_skus, operation, later_skus)):
             outcome = self._apply_with_adoptions(old, history, operation, adoptions)
         self._store_outcome(item_id, history, outcome)
         if not self.is_import:
             for sku in sorted(new_skus) if outcome.history.changes else ():
-                self._cancel_awaiting_changes(item_id, sku)
+                products = self._list_products(sku) if self._get_history(sku).changes else ()
+                for owner_id in sorted({item_id, *(each.item_id for each in products)}):
+                    self._cancel_awaiting_changes(owner_id, sku)
             if operation.upsert is None and operation.source_version is None:
                 self._removed_ids.add(item_id)
             # A late operation may state a SKU that its product has lost since.
@@ -128,6 +134,15 @@ class Resolver:
             if operation.name not in ("", item_id) and normalize_sku(operation.name) not in old_skus:
                 outcome = outcome._replace(is_outdated=True)
         return Step(operation, old, outcome)
+
+    def adopt_pending_changes(self, sku: str, is_selected: Callable[[AcceptedChange], bool]) -> None:
+        """Apply the selected ones to the product of `sku`, if that is no longer shared."""
+        self._start_operation(sku)
+        if not self._get_item(sku) and (product := self._find_product(sku)):
+            changes = self._take_changes(
+                sku, product.item_id, lambda each: each.is_pending and is_selected(each)
+            )
+            self._adopt_into(product.item_id, changes)
 
     def encode_histories(self) -> dict[str, HistoryEntry]:
         """Return those that the current change has changed."""
@@ -184,9 +199,25 @@ class Resolver:
         self._use_name(sku)
         return {*self._stored.list_owner_ids(sku), *self._new_owner_ids.get(sku, ())}
 
+    def _list_products(self, sku: str) -> list[CatalogItem]:
+        return [item for item in map(self._get_item, self._list_owner_ids(sku)) if item and sku in item.skus]
+
     def _find_product(self, name: str) -> CatalogItem | None:
         sku = normalize_sku(name)
-        return choose_product(sku, map(self._get_item, self._list_owner_ids(sku)))
+        return choose_product(sku, self._list_products(sku))
+
+    def _list_earlier_owners(self, sku: str, version: int) -> list[CatalogItem]:
+        """Return those products of `sku` that had it at `version`, in their states at that version."""
+        items = self._list_products(sku)
+        states = (
+            find_earlier_state(each, self._get_history(each.item_id), version, self.rules) for each in items
+        )
+        return [each for each in states if each and sku in each.skus]
+
+    def _find_earlier_product(self, name: str, version: int) -> CatalogItem | None:
+        """Return the product that a shared SKU named at `version`, before the others got it."""
+        product = choose_product(sku := normalize_sku(name), self._list_earlier_owners(sku, version))
+        return product and self._get_item(product.item_id)
 
     def _resolve_name(self, operation: Operation) -> Operation:
         """A repeated operation on an item must not reach a product that has its identifier as a SKU."""
@@ -216,6 +247,7 @@ class Resolver:
             self._adopt_into(
                 product.item_id, self._take_changes(name, product.item_id, lambda each: each.is_pending)
             )
+        product = product or self._find_earlier_product(name, version)
         history = self._get_history(name)
         former_ids = [item_id for release_version, item_id in history.releases if version < release_version]
         product_ids = dict.fromkeys([product.item_id, *former_ids] if product else former_ids)
@@ -240,20 +272,38 @@ class Resolver:
         if self._import_number is not None:
             if history.changes:
                 return apply_import(item, history, operation, self.rules, self._import_number)
-        elif history.changes or operation.source_version is not None:
+        elif operation.source_version is not None or (
+            history.changes and (item or operation.upsert or not self._is_sku(operation.item_id, history))
+        ):
             return apply_change(item, history, operation, self.rules, self._histories.import_count)
         upsert = operation.upsert
         return Outcome(self.rules.apply_upsert(item, upsert) if upsert else None, history)
 
-    def _adopt_changes(self, skus: Collection[str], operation: Operation) -> list[_Adoption]:
-        """Return the changes of `skus` that apply to the product to which `operation` gives them."""
+    def _is_sku(self, name: str, history: History) -> bool:
+        """A removal that is reported as skipped must not stay in the history of a SKU."""
+        return any(each.is_redirected for each in history.changes) or bool(
+            self._list_products(normalize_sku(name))
+        )
+
+    def _adopt_changes(
+        self, skus: Collection[str], operation: Operation, later_skus: Mapping[str, int]
+    ) -> list[_Adoption]:
+        """Return the changes of `skus` that apply to the product to which `operation` gives them.
+
+        `later_skus` has the version of each that it gets only after an import.
+        """
         number, version = self._import_number, operation.source_version
         if self.is_import and not self._histories.entries:
             return []
 
-        def is_adopted(change: AcceptedChange) -> bool:
+        min_versions = {
+            sku: later_skus[sku] for sku in later_skus.keys() - list_stated_skus(operation.upsert)
+        }
+
+        def is_adopted(sku: str, change: AcceptedChange) -> bool:
             if number is not None:
                 is_later = follows_import(change, number, version)
+                is_later &= change.is_pending or change.source_version >= min_versions.get(sku, 0)
             else:
                 is_later = version is not None and change.source_version >= version
             if not change.is_pending:
@@ -265,7 +315,7 @@ class Resolver:
             adoption
             for sku in sorted(skus)
             if sku != operation.item_id and (self.is_import or not self._get_item(sku))
-            for adoption in self._take_changes(sku, operation.item_id, is_adopted)
+            for adoption in self._take_changes(sku, operation.item_id, partial(is_adopted, sku))
         ]
 
     def _take_changes(
@@ -310,10 +360,18 @@ class Resolver:
             self._store_outcome(product_id, old.history, self._apply_adoptions(old, adoptions))
 
     def _cancel_awaiting_changes(self, item_id: str, sku: str) -> None:
-        if (version := self._get_history(sku).release_version) and (item := self._get_item(item_id)):
+        sku_history = self._get_history(sku)
+        release_version = sku_history.release_version
+
+        def is_foreign(version: int) -> bool:
+            return version < release_version or any(
+                each.item_id != item_id for each in self._list_earlier_owners(sku, version)
+            )
+
+        if (release_version or sku_history.changes) and (item := self._get_item(item_id)):
             history = self._get_history(item_id)
             self._store_outcome(
-                item_id, history, cancel_awaiting_changes(item, history, sku, version, self.rules)
+                item_id, history, cancel_awaiting_changes(item, history, sku, is_foreign, self.rules)
             )
 
     def _release_skus(self, former_id: str, skus: Collection[str]) -> None:

@@ -2,13 +2,14 @@
 
 An item's history has its recent changes with the state before them, so a late change is inserted at its
 version and the item is computed again. Of the older changes, it has each that is the last to set some field.
-A change that belongs among those is applied to that state, followed by the newer ones.
+A change that belongs among those is applied to that state, followed by the newer ones. If one of them has
+copied prices or kept a sale, it is applied to the state before the last such one.
 See journal/catalog-source-versions.md.
 """
 
 import dataclasses
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -16,8 +17,8 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogError, CatalogItem
-from splitrank.catalog.patches import ItemPatch, Upsert, VariantMode
+from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, SALE_FIELDS, CatalogError, CatalogItem
+from splitrank.catalog.patches import ItemPatch, Upsert, VariantMode, list_values_by_region
 from splitrank.catalog.products.repetitions import drop_restated_prices, is_repetition
 from splitrank.catalog.rules import ChangeRules, has_description
 from splitrank.catalog.validation import check_item
@@ -77,6 +78,8 @@ class History(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         tuple[int, str], ...
     ] = ()  # The last products that lost this SKU, each after its version.
     removal_time: float = 0.0  # When an item of this name was removed, which a product had as a SKU too.
+    # The version of the last older change whose effect depended on prices or sales, and the state before it.
+    checkpoint: tuple[int, CatalogItem] | None = None
 
     @property
     def older_count(self) -> int:
@@ -319,13 +322,25 @@ def _advance_base(
     return base
 
 
+def _depends_on_prices(old: CatalogItem, new: CatalogItem | None, patch: ItemPatch | None) -> bool:
+    """A new variant copies the others' prices, and a sale keeps or clears the dates of the last one."""
+    if not (patch and new) or new == old:
+        return False
+    rows = (values for each in (patch, *patch.variants) for values in list_values_by_region(each).values())
+    return not {*new.skus} - new.removed_skus <= {*old.skus} - old.removed_skus or any(
+        values.get(name) for values in rows for name in SALE_FIELDS
+    )
+
+
 def shorten_recent_changes(history: History, rules: ChangeRules) -> History:
     changes, base, older_count = [*history.changes], history.base, history.older_count
+    checkpoint = history.checkpoint
     while older_count < len(changes) and (
         len(changes) - older_count > MAX_RECENT_COUNT
         or changes[older_count].unix_time < rules.unix_time - RECENT_SECONDS
     ):
-        if base and (change := _settle_edit(base, changes[older_count])).patch:
+        old_base, change = base, changes[older_count]
+        if base and (change := _settle_edit(base, change)).patch:
             patch, edit = (each and _end_relabeled_sales(base, each) for each in (change.patch, change.edit))
             changes[older_count] = replace(change, patch=patch, edit=edit)
         try:
@@ -335,9 +350,16 @@ def shorten_recent_changes(history: History, rules: ChangeRules) -> History:
             )
         except CatalogError:  # An outdated `base` must not refuse the item's later changes.
             base, older_count = None, len(changes)
+        if not (old_base and base and change.patch and not change.patch.is_import):
+            checkpoint = None
+        elif _depends_on_prices(old_base, base, change.patch):
+            checkpoint = change.source_version, old_base
     if older_count == history.older_count:
         return history
-    history = replace(history, changes=tuple(changes), recent_count=len(changes) - older_count, base=base)
+    recent_count = len(changes) - older_count
+    history = replace(
+        history, changes=tuple(changes), recent_count=recent_count, base=base, checkpoint=checkpoint
+    )
     return drop_overwritten_changes(history)
 
 
@@ -359,16 +381,32 @@ def _insert_older_change(
     return new_base
 
 
+def _insert_among_older_changes(
+    history: History, changes: list[AcceptedChange], index: int, rules: ChangeRules
+) -> History:
+    """Return `history` with the `base` and the `checkpoint` of `changes`, which has one more at `index`."""
+    end, checkpoint = history.older_count + 1, history.checkpoint
+    if checkpoint and index <= (start := _find_index(history, checkpoint[0])) < history.older_count:
+        version, state = checkpoint
+        with suppress(CatalogError):  # A dropped change may have had an effect that the others lack.
+            if apply_upserts(state, history.changes, rules, start, history.older_count) == history.base:
+                new_state = _insert_older_change(state, changes, index, start + 1, rules)
+                base = _advance_base(new_state, changes, start + 1, end, rules)
+                return replace(history, base=base, checkpoint=new_state and (version, new_state))
+        checkpoint = None
+    base = _insert_older_change(history.base, changes, index, end, rules)
+    return replace(history, base=base, checkpoint=checkpoint)
+
+
 def _insert_change(
     item: CatalogItem | None, history: History, index: int, change: AcceptedChange, rules: ChangeRules
 ) -> tuple[CatalogItem | None, History]:
     is_last = item is not None and index == len(history.changes)
     history = restore_base(item, history, rules, is_used=not is_last)
     changes = [*history.changes[:index], change, *history.changes[index:]]
-    base, older_count = history.base, history.older_count
-    if is_older := index < older_count:
-        older_count += 1
-        base = _insert_older_change(base, changes, index, older_count, rules)
+    if is_older := index < history.older_count:
+        history = _insert_among_older_changes(history, changes, index, rules)
+    base, older_count = history.base, history.older_count + is_older
     if is_last:
         draft = apply_upserts(item, changes, rules, index)
     else:
@@ -402,6 +440,16 @@ def _find_insertion_index(history: History, upsert: Upsert | None, source_versio
     return index
 
 
+def find_earlier_state(
+    item: CatalogItem, history: History, source_version: int, rules: ChangeRules
+) -> CatalogItem | None:
+    """Return `item` before its recent changes above `source_version`."""
+    if history.recent_count and (index := _find_index(history, source_version + 1)) < len(history.changes):
+        with suppress(CatalogError):
+            return apply_upserts(history.base, history.changes, rules, history.older_count, index)
+    return item
+
+
 def is_superseded(history: History, operation: Operation) -> bool:
     """Whether `operation` is a repetition, or so old that a later change has replaced all of its effects."""
     if (version := operation.source_version) is None:
@@ -431,12 +479,12 @@ def record_redirection(
 
 
 def cancel_awaiting_changes(
-    item: CatalogItem, history: History, sku: str, end_version: int, rules: ChangeRules
+    item: CatalogItem, history: History, sku: str, is_foreign: Callable[[int], bool], rules: ChangeRules
 ) -> Outcome:
-    """Undo the recent changes of `sku` below `end_version`, which were meant for its former product."""
+    """Undo the recent changes of `sku` that were meant for another product, as their versions show."""
     changes = tuple(
         replace(each, awaits_sku=False)
-        if each.awaits_sku and each.named_sku == sku and each.source_version < end_version
+        if each.awaits_sku and each.named_sku == sku and is_foreign(each.source_version)
         else each
         for each in history.changes
     )

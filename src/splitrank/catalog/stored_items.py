@@ -25,6 +25,9 @@ class StoredItems:
     def load_names(self, names: Iterable[str]) -> None:
         """Complete `entries` and `histories` for `names`."""
 
+    def load_owners(self, names: Iterable[str]) -> None:
+        """Read the products that have one of `names` as a SKU."""
+
     def list_owner_ids(self, sku: str) -> Collection[str]:
         return self._owner_ids_by_sku.get(sku, ())
 
@@ -62,7 +65,6 @@ class CatalogLookup(StoredItems):
             self._loaded_names |= missing_names
 
     def load_owners(self, names: Iterable[str]) -> None:
-        """Read the products that have one of `names` as a SKU."""
         if skus := [*{*map(normalize_sku, names)} - self._owner_ids.keys()]:
             owner_ids = find_owner_ids(self._view, skus, _MAX_OWNER_COUNT)
             self._owner_ids |= {sku: owner_ids.get(sku, ()) for sku in skus}

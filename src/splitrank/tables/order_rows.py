@@ -293,7 +293,8 @@ def read_refunded_quantities(table: StoredTable) -> tuple[list[int], dict[int, f
     ]
 
     def convert_row(line_number: int, row: Row) -> tuple[int, float] | None:
-        quantity = max(abs(_parse_quantity(clean_cell(cell) or "0")) for cell in row[-len(indexes) :])
+        cells = (cell for cell in map(clean_cell, row[-len(indexes) :]) if not UNSET_VALUE.fullmatch(cell))
+        quantity = max((abs(_parse_quantity(cell)) for cell in cells), default=0)
         return (line_number, quantity) if quantity else None
 
     return indexes, dict(table.convert_rows(convert_row, indexes) if indexes else ())

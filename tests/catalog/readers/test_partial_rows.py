@@ -224,3 +224,13 @@ def test_null_object_beside_one_of_its_values_clears_the_others(tmp_path):
     assert catalog.list_prices("DE") == {"a": "7"}
     with pytest.raises(CatalogError, match="line 1: offers is null, but 'de' has a value"):
         catalog.update_file('{"id": "a", "de": "8", "offers": null}\n', columns={"offers.DE.price": "de"})
+
+
+def test_status_key_counts_beside_another_record_with_its_synonym(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file("id,sku,title,price,active\na,S,A,5,no\na,M,A,9,yes\nb,B,B,7,yes\nc,C,C,3,no\n")
+    catalog.update_file(
+        '{"id": "a", "sku": "S", "active": true}\n{"id": "b", "sku": "B", "published": true}\n'
+        '{"id": "c", "sku": "C", "title": "C", "price": 3, "active": true}\n'
+    )
+    assert catalog.list_prices() == {"a": "5", "b": "7", "c": "3"}

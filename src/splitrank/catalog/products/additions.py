@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import (
     LIMIT_FIELDS,
     PRICE_FIELDS,
+    PRICE_UNLISTINGS,
     SALE_DATES,
     CatalogItem,
     FieldKey,
@@ -182,7 +183,7 @@ class Template:
         addition = self.create_addition(row)
         regions = (each.region for each in addition.offers if not variant.get_offer(each.region).price)
         prices = {region: _select_price(addition.get_row(region)) for region in ("", *regions)}
-        reasons = {*variant.unlisted_by, *addition.unlisted_by} - {Unlisting.REMOVAL}
+        reasons = {*variant.unlisted_by} - PRICE_UNLISTINGS | {*addition.unlisted_by}
         return replace(
             apply_patch(variant, create_regional_patch("", prices)),
             unlisted_by=tuple(sorted(reasons)),

@@ -58,6 +58,20 @@ def match_rows(stored: Sequence[Variant], patch: ItemPatch) -> list[int | None]:
     )
 
 
+def pair_rows(stored: Sequence[Variant], patch: ItemPatch) -> list[tuple[int | None, ItemPatch]]:
+    """Return each row with its result of `match_rows`. A SKU alone names all variants that have it."""
+    pairs = list(zip(match_rows(stored, patch), patch.variants, strict=True))
+    if patch.variant_mode is VariantMode.REMOVE:
+        return pairs
+    rows = {names[0]: row for _, row in pairs if len(names := row.values["skus"]) == 1 and select_skus(names)}
+    matched_indexes = {index for index, _ in pairs}
+    return pairs + [
+        (index, rows[min(skus)])
+        for index, variant in enumerate(stored if rows else ())
+        if index not in matched_indexes and (skus := rows.keys() & variant.skus)
+    ]
+
+
 def list_unnamed_indexes(stored: Sequence[Variant], identifiers: Iterable[Sequence[str]]) -> list[int]:
     """Return the variants that have no identifier from the columns of `identifiers`."""
     kinds = _list_kinds(identifiers)

@@ -38,7 +38,7 @@ def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
             return dict(values)  # A new price would replace or end the sale, unless that is stated.
         if source.sale_price and "sale_price" not in values:
             return dict(values)
-        if "sale_price" not in equal_names:
+        if "sale_price" in values.keys() - equal_names:
             equal_names.difference_update(SALE_DATES)
         flags = {values.get("available"), source.available, patch.values.get("available") is not False}
         if len(flags) == 1 and isinstance(source, Offer) and (source.available or not item.available):

@@ -9,7 +9,7 @@ from splitrank.catalog.item import PRICE_UNLISTINGS, CatalogError, CatalogItem, 
 from splitrank.catalog.patches import ItemPatch, VariantMode, list_values_by_region
 from splitrank.catalog.products.additions import Template, drop_copied_prices, has_price_column, update_marks
 from splitrank.catalog.products.all_variants import clear_prices, patch_variant
-from splitrank.catalog.products.matching import match_rows
+from splitrank.catalog.products.matching import pair_rows
 from splitrank.catalog.validation import check_variant_count
 
 
@@ -31,7 +31,7 @@ def apply_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Applied
     variants = dict(enumerate(stored)) if keeps_others else {}
     rows: dict[int, ItemPatch] = {}
     skipped_names: list[str] = []
-    pairs = zip([None] if is_own_row else match_rows(stored, patch), patch.variants, strict=True)
+    pairs = [(None, patch.variants[0])] if is_own_row else pair_rows(stored, patch)
     for new_index, (index, row) in enumerate(pairs, len(stored)):
         names = row.values["skus"]
         if row.is_removal and not names:

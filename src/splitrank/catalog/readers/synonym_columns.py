@@ -7,7 +7,7 @@ from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers.context import DATABASE_NULLS
 from splitrank.catalog.readers.flat import COLUMN_NAMES
 from splitrank.catalog.readers.values import parse_flag, parse_stock_word
-from splitrank.tables.delimited import Table, normalize_name
+from splitrank.tables.delimited import ABSENT_CELL, Table, normalize_name
 
 _FIELDS = ("availability", "published", "visible")
 _STOCK_FLAG_NAMES = frozenset(map(normalize_name, ("in_stock", "is_in_stock", "stock_status")))
@@ -50,7 +50,9 @@ class SynonymColumns:
                 own = self._indexes[field]
                 index = chosen.get(own, own)
                 flag, other_flag = _parse_optional_flag(cells[index]), _parse_optional_flag(cells[other])
-                if field != "availability":
+                if field != "availability" and cells[index] is ABSENT_CELL:  # The record has only `other`.
+                    chosen[own] = index if other_flag is None else other
+                elif field != "availability":
                     is_unlisted = flag is False and parse_stock_word(cells[index]) is None
                     chosen[own] = other if other_flag is False and not is_unlisted else index
                 elif other_flag is not None and cells[index].strip() in ("", *DATABASE_NULLS):
