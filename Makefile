@@ -40,9 +40,7 @@ test-quick: kernels etcd
 
 # Seed 143 is expected to fail. See journal/bug-lost-file-blocks-departure.md.
 test-seeds: .venv/installed
-	.venv/bin/splitrank simulate-seeds 1 142 $(ARGS)
-	.venv/bin/splitrank simulate-seeds 144 200 $(ARGS)
-	.venv/bin/splitrank simulate-seeds 143 2>&1 | grep "node-4 is still a member"
+	.venv/bin/splitrank simulate-seeds 1 200 $(ARGS)
 
 test-typescript: sdk/typescript/node_modules/.package-lock.json
 	cd sdk/typescript && npm test

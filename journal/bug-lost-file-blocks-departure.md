@@ -1,10 +1,17 @@
-# Lost nodes stay members after a recovery that lost a file
+# Lost nodes stayed members after a recovery that lost a file
 
-**This bug is open, and no fix has been tried.**
+- **Found by** `splitrank simulate-seeds 143`, with 4179033f.
+- **Symptom.** One of three nodes is cut off for 4 s, and 3 s later the other two are lost. After `store recover --accept-data-loss`, the replaced nodes never left, and no new gateway could load the catalog.
+- **Cause.** The survivor's member had caught up with the catalog's head, but its holder had not yet fetched a blob of that head, which a majority had sufficed to list. A departure waits until the holders have every file.
+  Only `store status` named the remedy, an import. The lost blob of an interrupted import blocked a departure too, for the hour until its collection, and that import did not help.
+- **Fix.** A blob of up to 32 MiB, which covers deltas, recalls and encoders, is a file only if every holder takes it, and otherwise chunks in etcd that maintenance files later. So the head's log has it.
+  An epoch deletes the pending blobs. `store recover` and `catalog import --accept-data-loss` delete the lost blobs that the head does not use. `store remove-node` prints what it waits for.
+- **Cost.** While a node is down, those blobs go through etcd, until half of its quota is used. A slow holder is not waited for longer than before.
+- **Limit.** A larger blob, or one beyond that half, still needs only a majority. If the lone survivor lacks it, the catalog needs that import, and the lost nodes leave after it. The same holds for a survivor that was still rebuilding its disk.
+- **Test.** `tests/simulation/test_lone_survivor.py`.
 
-- **Found by** `splitrank simulate-seeds 143`, with 4179033f. The seed passed with a3b2a481. Later changes to the schedulers and gateways gave it another sequence of faults.
-- **Symptom.** One of three nodes is cut off for 4 s, and 3 s later the other two are lost. The operator recovers the survivor with `--accept-data-loss`, and adds two nodes. A lost node is still a member after 600 s, and the store's status does not succeed.
-- **Likely cause, from the log.** The survivor's list of files names a catalog blob of which only the lost nodes had copies. `MemberEvictor` records a departure only when no active node has a `file_problem`, so it would wait forever.
-  It was not checked whether the catalog refers to that blob, why it is not collected, or whether 0.5.0 has the bug.
-- **Next step.** Turn the seed into a fixed scenario first, because any change may move its faults. A recovery should then drop the files that no survivor has, and repair what refers to them.
-- **Test.** `make test-seeds` runs the seed as an expected failure. Restore the single range from 1 to 200 with the fix.
+| Rejected option | Reason |
+|---|---|
+| Let a silent node depart despite a lost file | During a replacement, with one failed disk, it can have the only copy, and only be restarting |
+| The epoch drops the lost files from the list | `store status` would succeed with a catalog that nobody can load |
+| Every blob needs all holders | A snapshot of a million items would go through etcd whenever one node is down or slow. An import can replace a snapshot, but not the recalls or an encoder |

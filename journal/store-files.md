@@ -10,7 +10,7 @@
 | Push or pull | The writer streams the file | Holders pulling from the writer's disk would share the code of a repair, but a command's own disk may be full, hung or no holder |
 | How a gateway node reads a blob | As chunks, which the proxy cuts from the file | A route of its own would have needed its authorization, sharing, queueing and pacing again, and a gateway node of 0.4.0 could not have used it |
 | A blob that no majority takes | Chunks, which maintenance moves later | An error. An import on a disk with under 1 GiB free, which worked in 0.4.0, would have failed |
-| How many holders a new blob needs | A majority | All, with chunks otherwise. A lone survivor would then always have the catalog, but each release during a machine's loss would go through etcd, and a paused node would delay a commit by the whole timeout. Chunks that move to a file do need all, because nothing waits for that |
+| How many holders a new blob needs | A majority; [later](bug-lost-file-blocks-departure.md) only above 32 MiB | All, with chunks otherwise. A lone survivor would then always have the catalog, but each release during a machine's loss would go through etcd, and a paused node would delay a commit by the whole timeout. Chunks that move to a file do need all, because nothing waits for that |
 
 With a majority, one case needs a restore where 0.4.0 did not: a node misses a blob, its member catches up, and the other two machines are lost in the seconds before it has fetched the blob. `store status` fails during those seconds.
 To keep a nearly full disk from prolonging them, a holder fetches blobs into its reserve. Collecting blobs from caches was dropped: a worker downloads from the same holders, and never the catalog's source.

@@ -87,7 +87,7 @@ async def check_recovery(
         path.write_bytes(bytes(path.stat().st_size))
         shutil.rmtree(node.config.data_directory / "index", ignore_errors=True)
         await node.start()
-    await wait_until(lambda: log.files.is_file_lost(file), 120)
+    await wait_until(lambda: log.files.file_store.is_file_lost(file.entry), 120)
     with pytest.raises(FileLostError):
         await create_backup(operator, backup_path, lambda *_: None)
 

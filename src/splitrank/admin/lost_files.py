@@ -1,8 +1,9 @@
-"""Giving up the segment files that no node can read. See journal/bug-lost-files.md."""
+"""Giving up the files that no node can read. See journal/bug-lost-files.md."""
 
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import ShardLog
+from splitrank.catalog.lost_garbage import delete_lost_garbage
 from splitrank.store.fencing import delete_record_for_recovery
 
 
@@ -12,11 +13,12 @@ async def discard_lost_files(operator: Operator) -> int:
     A retry or a fold may need a file that has not expired. So its deletion fences the log until a new epoch.
     """
     await finish_recovery(operator)  # On SQLite, no node continues an interrupted call.
+    await delete_lost_garbage(operator.stores.control)
     file_count = 0
     for shard in range(operator.config.aggregation.shard_count):
         log = ShardLog(operator.stores, shard)
         for file in await log.files.list_files(0):
-            if not await log.files.is_file_lost(file):
+            if not await log.files.file_store.is_file_lost(file.entry):
                 continue
             await log.renew_fence()
             if await log.files.find_file(file.layout.last_sequence) != file:

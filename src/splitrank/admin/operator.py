@@ -27,6 +27,7 @@ from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
 from splitrank.catalog.import_sources import ImportSource, ItemList
 from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.lost_garbage import delete_lost_garbage
 from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.view import HELD_OUT, CatalogView
@@ -129,6 +130,8 @@ class Operator:
         source = items if isinstance(items, ImportSource) else ItemList(items)
         async with self.run_command("catalog import", source.size_text) as (stores, catalog, _):
             await require_restored_store(self.config, stores.control, may_start_cluster=may_start_cluster)
+            if accepts_data_loss:
+                await delete_lost_garbage(stores.control)
             result = await catalog.import_items(
                 source,
                 report_progress,

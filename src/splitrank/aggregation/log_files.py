@@ -9,7 +9,7 @@ from splitrank.aggregation.segment_files import FileLayout, SegmentFileReader
 from splitrank.aggregation.segments import SEQUENCE_END, MissingBatchError
 from splitrank.files.client import FileStore
 from splitrank.files.entries import FileEntry, get_entry_range, get_key_range
-from splitrank.files.holders import FileLostError, FileUnavailableError
+from splitrank.files.holders import FileUnavailableError
 from splitrank.store.interface import Store
 
 _PAGE_LENGTH = 512
@@ -60,14 +60,6 @@ class LogFiles:
 
     def open_file(self, file: SegmentFile) -> SegmentFileReader:
         return SegmentFileReader(file.layout, partial(self.file_store.read_range, file.entry))
-
-    async def is_file_lost(self, file: SegmentFile) -> bool:
-        """Return whether every holder has answered that it lacks some page, or that the file is deleted."""
-        try:
-            await self.file_store.read_range(file.entry, 0, file.entry.size)
-        except FileUnavailableError as error:
-            return isinstance(error, FileLostError)
-        return False
 
     async def read_current(
         self, file: SegmentFile, read: Callable[[SegmentFileReader], Awaitable[_Result]]

@@ -41,7 +41,7 @@ from splitrank.store.interface import (
     Store,
     StoreUnavailableError,
 )
-from splitrank.store.quota import StoreFullError, wait_for_space
+from splitrank.store.quota import StoreFullError, has_spare_space, wait_for_space
 
 MARKER_PREFIX = "catalog/blobs/"
 PENDING = b"pending"
@@ -53,6 +53,7 @@ _CHUNKS_PER_READ = 2
 _CONCURRENT_READ_COUNT = 8
 _MIN_CONCURRENT_BYTES = 64 << 20  # Smaller blobs mostly go to serving nodes, where a burst would delay syncs.
 _MAX_INLINE_BYTES = 2048
+_MAX_PREFERRED_CHUNKED_BYTES = 32 << 20  # Up to this size, chunks are preferred to a file that a node lacks.
 MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30  # Since the last progress of its holder.
 _CACHE_TIMEOUT_SECONDS = 2  # For one operation on the cache, plus its bytes at the next rate.
@@ -160,7 +161,13 @@ class BlobStore:
         await _retry_call(partial(self._store.commit, expected=dict.fromkeys(marker), puts=marker))
         if is_file:
             try:
-                await _retry_call(partial(self._write_file, reference, content))
+                # Any node whose member has the head then has the blob, even if it is the only survivor.
+                if len(content) <= _MAX_PREFERRED_CHUNKED_BYTES and await has_spare_space(
+                    self._store, len(content)
+                ):
+                    await self._write_file(reference, content, needs_all_holders=True)
+                else:
+                    await _retry_call(partial(self._write_file, reference, content, needs_all_holders=False))
                 return reference
             except (StoreFullError, StoreUnavailableError) as error:
                 logger.warning("a catalog blob is stored in records, because %s", error)
@@ -178,11 +185,12 @@ class BlobStore:
         chunk_sizes = [size for size in sizes if not await self._is_written_as_file(size)]
         await wait_for_space(self._store, sum(chunk_sizes))
 
-    async def _write_file(self, reference: BlobReference, content: bytes) -> None:
+    async def _write_file(self, reference: BlobReference, content: bytes, needs_all_holders: bool) -> None:
         key, marker = get_file_key(reference.name), {reference.marker_key: PENDING}
         # An attempt with an unknown outcome may have listed the file.
         if not (
-            await self._files.put_file(key, content, expected=marker) or await self._files.get_entry(key)
+            await self._files.put_file(key, content, expected=marker, rejects_stragglers=needs_all_holders)
+            or await self._files.get_entry(key)
         ):
             raise MissingBlobError(f"the upload of catalog blob {reference.name} timed out; repeat it")
 

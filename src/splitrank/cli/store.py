@@ -161,7 +161,7 @@ def remove_node(name: NameArgument, config: ConfigOption = DEFAULT_CONFIG_PATH) 
     record_change(config, "store remove-node", name)
     with show_progress() as report_progress:
         report_progress("Waiting until every other store node votes", 0)
-        run_coroutine(wait_for_departure(node_config, name))
+        run_coroutine(wait_for_departure(node_config, name, report_progress=report_progress))
     console.print(f"{name} has left the store. Erase its files, which hold private keys.")
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from splitrank.cluster.certificates import ClusterSecrets, load_cluster_secrets, write_node_secrets
 from splitrank.cluster.deployment import CONFIG_FILE_NAME, SECRETS_DIRECTORY_NAME, get_node_name
 from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config, load_node_config
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
@@ -29,6 +30,7 @@ from splitrank.store.interface import StoreUnavailableError
 
 _POLL_INTERVAL_SECONDS = 0.25
 _STORE_TIMEOUT_SECONDS = 60.0
+_REPORT_INTERVAL_SECONDS = 10.0
 
 
 async def _is_replicated(config: NodeConfig, name: str) -> bool:
@@ -152,17 +154,28 @@ async def remove_lost_node(config: NodeConfig, name: str) -> None:
     )
 
 
-async def wait_for_departure(config: NodeConfig, name: str, timeout: float = 600.0) -> None:
+async def wait_for_departure(
+    config: NodeConfig,
+    name: str,
+    timeout: float = 600.0,
+    report_progress: Callable[[str, float], None] | None = None,
+) -> None:
     """Wait until the removed node `name` has left its groups, so that its machine is no longer needed."""
-    deadline = get_monotonic_time() + timeout
+    deadline, report_time = get_monotonic_time() + timeout, get_monotonic_time() + _REPORT_INTERVAL_SECONDS
     async with open_topology_store(config) as store:
         while get_monotonic_time() < deadline:
             with contextlib.suppress(StoreUnavailableError):
                 _, topology = await read_topology(config, store)
                 if all(node.name != name for node in topology.nodes):
                     return
+            if report_progress and get_monotonic_time() > report_time:
+                for status in await fetch_member_statuses(config):
+                    if not (status.is_voting or status.is_leaving):
+                        report_progress(f"Waiting for {status.node_name}: {status.state}", 0)
+                        break
+                report_time = get_monotonic_time() + _REPORT_INTERVAL_SECONDS
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
     raise SplitRankError(
-        f"{name} is still a member after {timeout:g} s. It leaves once every other store node votes; "
-        "see `splitrank store status`"
+        f"{name} is still a member after {timeout:g} s. It leaves once every other store node votes and has "
+        "every file; see `splitrank store status`"
     )

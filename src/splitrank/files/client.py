@@ -27,6 +27,7 @@ from splitrank.files.entries import (
 from splitrank.files.format import Content
 from splitrank.files.holders import (
     CopySource,
+    FileLostError,
     FileUnavailableError,
     Holder,
     HolderSet,
@@ -54,9 +55,17 @@ def get_transfer_timeout(entry: FileEntry) -> float:
 
 
 async def _send_copies(
-    holders: Sequence[Holder], min_count: int, entry: FileEntry, content: Content, priority: SpacePriority
+    holders: Sequence[Holder],
+    min_count: int,
+    entry: FileEntry,
+    content: Content,
+    priority: SpacePriority,
+    rejects_stragglers: bool,
 ) -> None:
-    """Return once `min_count` holders have a durable copy, and the others have had as long again."""
+    """Return once `min_count` holders have a durable copy, and the others have had as long again.
+
+    With `rejects_stragglers`, raise if one of those others has no copy by then.
+    """
     start_time = get_monotonic_time()
     deadline, stored_count = start_time + get_transfer_timeout(entry), 0
     transfers = {asyncio.create_task(each.store_copy(entry, content, priority)): each for each in holders}
@@ -86,7 +95,10 @@ async def _send_copies(
     finally:
         for transfer in transfers:
             discard_future(transfer)
-    if stored_count < min_count:
+    if stored_count < (min_count := len(holders) if rejects_stragglers else min_count):
+        errors |= {
+            each.name: StoreUnavailableError("no answer") for each in transfers.values() if each.is_suspected
+        }
         is_full = all(isinstance(error, StoreFullError) for error in errors.values())
         causes = "; ".join(f"{name}: {error}" for name, error in errors.items())
         raise (StoreFullError if is_full else StoreUnavailableError)(
@@ -137,6 +149,7 @@ class FileStore:
         deleted_ranges: Sequence[tuple[str, str]] = (),
         priority: SpacePriority = SpacePriority.NORMAL,
         requires_all_holders: bool = False,
+        rejects_stragglers: bool = False,
         digest: str = "",
     ) -> FileEntry | None:
         """List `content` under `key` once a majority of the holders has it, together with the other writes.
@@ -144,6 +157,7 @@ class FileStore:
         Return None if `key` does not have the file `replaces`, a comparison of `expected` fails or the
         pending record is deleted. `expected` is also compared before any holder gets the content.
         After a StoreUnavailableError, the file may or may not be listed. Call `is_writable` first.
+        `rejects_stragglers` requires all holders too, but waits for the slow ones no longer than without it.
         A known `digest` is not computed again. Each holder refuses a content that does not match it.
         """
         if not KEY_PATTERN.fullmatch(key):
@@ -168,7 +182,7 @@ class FileStore:
                 holders = await self._holders.read_active_holders()
                 min_count = len(holders) if requires_all_holders else len(holders) // 2 + 1
                 try:
-                    await _send_copies(holders, min_count, entry, content, priority)
+                    await _send_copies(holders, min_count, entry, content, priority, rejects_stragglers)
                 except StoreUnavailableError:
                     if await store.get_value(entry.pending_key) is None:  # Holders refuse such a file.
                         return None
@@ -221,6 +235,15 @@ class FileStore:
 
     async def read_file(self, entry: FileEntry) -> bytes:
         return b"".join([part async for part in self.read_parts(entry)])
+
+    async def is_file_lost(self, entry: FileEntry) -> bool:
+        """Return whether every holder has answered that it lacks some page, or that the file is deleted."""
+        try:
+            async for _ in self._create_reader().read_parts(entry, checks_digest=False):
+                pass
+        except FileUnavailableError as error:
+            return isinstance(error, FileLostError)
+        return False
 
     async def purge_files(self) -> bool:
         """Return True once no working holder has a copy of a deleted file, or False if a backup holds one.

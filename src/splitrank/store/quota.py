@@ -57,6 +57,11 @@ async def is_garbage_collection_urgent(store: Store) -> bool:
     return await store.get_usage_fraction() >= URGENT_COLLECTION_QUOTA_SHARE
 
 
+async def has_spare_space(store: Store, byte_count: int) -> bool:
+    """Return whether an optional write of `byte_count` bytes would delay no other writer."""
+    return await store.get_usage_fraction() + byte_count / store.quota_bytes < URGENT_COLLECTION_QUOTA_SHARE
+
+
 async def wait_for_space(store: Store, byte_count: int) -> None:
     """Return once `byte_count` more bytes fit in the caller's share of the quota, or raise StoreFullError."""
     share, deadline = _quota_share.get(), get_monotonic_time() + SPACE_TIMEOUT_SECONDS
