@@ -123,6 +123,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Most gateways refused 3% of their syncs for five seconds](bug-gateway-behind-device.md)
 - [A gateway served old switches and versions just after a partition](bug-old-switches-after-partition.md)
 - [An app up to 0.5.0 got a recalled item after a silent gateway](bug-silent-gateway-misleads-estimate.md)
+- [An answer in an outage admitted the device's later syncs](bug-outage-answer-admits-later-syncs.md)
 
 </details>
 
@@ -346,6 +347,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A product records which columns modified its price or stock](catalog-modifier-columns.md)
 - [One representation of a product](catalog-one-representation.md)
 - [One resolver for every writer](catalog-resolver.md)
+- [The model-based test of the catalog's writers](catalog-model-test.md)
 
 <details><summary>Bugs</summary>
 
@@ -496,6 +498,14 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A Wix price update drops surcharges that are all equal](bug-wix-equal-surcharges.md)
 - [A Wix update changes the wrong variant if the variants have no SKU](bug-wix-variants-without-sku.md)
 - [A revoked credential's request could share its successor's batch](bug-batch-mixes-credentials.md)
+- [Changes of a SKU that two products had were lost, or reached the wrong one](bug-changes-of-shared-skus.md)
+- [An import lost the change of a SKU that a request had just moved](bug-journal-misses-moved-sku.md)
+- [A change that is older than an item's last 16 can give another result](bug-late-change-beyond-window.md)
+- [A null object beside one of its values cleared nothing](bug-null-object-beside-value.md)
+- [`skus` did not return a variant that was removed while it waited for a price](bug-removed-variant-keeps-waiting.md)
+- [An item that was sent back ended its other variants' sales](bug-resent-dates-end-other-sales.md)
+- [An unknown name with the code of a long SKU hid a wrong product](bug-sku-code-hides-product.md)
+- [A change by SKU reached only the first variant with that SKU](bug-sku-of-several-variants.md)
 
 </details>
 
@@ -641,6 +651,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A tile outside the library missed the start of its sale](bug-unheld-tile-misses-sale.md)
 - [Leaving a page just after a session lost its upload](bug-upload-lost-on-leaving.md)
 - ["New device" reloaded each tab several times, and could replace the device twice](bug-storefront-reloads.md)
+- [Two tables filled a container's `/dev/shm`](bug-tables-fill-memory-directory.md)
 
 </details>
 

@@ -13,7 +13,7 @@ from splitrank.device.networks import NetworkHistory
 from splitrank.device.scheduler import RequestType, Scheduler
 from splitrank.gateway.freshness import LEASE_SECONDS
 from splitrank.gateway.redirections import RedirectionTable
-from splitrank.protocol.messages import PROTOCOL_LEVEL, Failover, SyncRequest
+from splitrank.protocol.messages import FAILOVER_LEVEL, PROTOCOL_LEVEL, Failover, SyncRequest
 from splitrank.protocol.refusals import IsolationError, RefusalCode
 from splitrank.protocol.wire import decode_request
 from splitrank.simulation.virtual.machines import get_node_host
@@ -30,7 +30,9 @@ def run_sync(node_names, tables, *, has_ticket=False):
             clock.now = scheduler.get_due_time()
             continue
         name = node_names[attempt.gateway_index % len(node_names)]
-        if name in tables and not tables[name].admit_sync(bytes(16), 0, failover=attempt.failover):
+        if name in tables and not tables[name].admit_sync(
+            bytes(16), 0, level=FAILOVER_LEVEL + attempt.failover
+        ):
             scheduler.record_isolation(attempt, len(node_names))
         elif name.startswith(("stopped", "proxied")):
             scheduler.record_failure(attempt, 0.0 if name.startswith("proxied") else None)
@@ -69,7 +71,7 @@ def test_gateways_that_always_refuse_get_a_bounded_number_of_attempts_without_ba
     phone.device.start_session()
     phone.run_for(0)
     failovers = [
-        decode_request(each.body, SyncRequest).protocol_level - PROTOCOL_LEVEL for _, each in phone.sent
+        decode_request(each.body, SyncRequest).protocol_level - FAILOVER_LEVEL for _, each in phone.sent
     ]
     assert failovers == [Failover.NONE, *[Failover.IN_PROGRESS] * 2, *[Failover.COMPLETE] * 13]
     assert {each.gateways[0] for _, each in phone.sent[:3]} == {*GATEWAYS}
@@ -77,7 +79,7 @@ def test_gateways_that_always_refuse_get_a_bounded_number_of_attempts_without_ba
     assert len(phone.sent) < 16 + 40
     phone.go_online()
     phone.run_for(100)
-    assert decode_request(phone.sent[-1][1].body, SyncRequest).protocol_level == PROTOCOL_LEVEL
+    assert decode_request(phone.sent[-1][1].body, SyncRequest).protocol_level == FAILOVER_LEVEL
 
 
 @pytest.mark.virtual_time
@@ -89,7 +91,7 @@ async def test_gateway_follows_the_failover_of_a_device_instead_of_its_own_estim
         await asyncio.sleep(LEASE_SECONDS)
 
         async def send_sync(device, failover):
-            return await shop.sync(survivor, device, 7, protocol_level=PROTOCOL_LEVEL + failover)
+            return await shop.sync(survivor, device, 7, protocol_level=FAILOVER_LEVEL + failover)
 
         for device in ("slow", "fast"):
             assert (
@@ -111,3 +113,21 @@ async def test_app_of_0_5_gets_no_recalled_item_at_its_own_url_after_a_silent_ga
         await asyncio.sleep(3)  # The second gateway is silent. The app's own URL precedes the third.
         results.append(await shop.sync(node, "phone", 7))
         assert results == [RefusalCode.RETRY_ELSEWHERE] * 2
+
+
+@pytest.mark.virtual_time
+@pytest.mark.parametrize("level", [PROTOCOL_LEVEL, FAILOVER_LEVEL])
+@pytest.mark.parametrize(("next_counter", "pause_seconds"), [(8, 0), (8, 70), (7, 210)])
+async def test_answer_in_an_outage_admits_no_first_attempt_of_a_later_sync(
+    tmp_path, level, next_counter, pause_seconds
+):
+    """The other gateways may have recovered since. With the same counter, the answer was lost."""
+    table, complete_level = RedirectionTable(tmp_path / "table"), level + Failover.COMPLETE * (level > 2)
+    assert [table.admit_sync(bytes(16), 7, level=each) for each in (level, complete_level)] == [False, True]
+    await asyncio.sleep(pause_seconds)
+    assert not table.admit_sync(bytes(16), next_counter, level=level)
+
+
+def test_new_session_of_a_refused_device_starts_its_failover_again(tmp_path):
+    table = RedirectionTable(tmp_path / "table")
+    assert not any(table.admit_sync(bytes(16), 7, level=FAILOVER_LEVEL) for _ in range(10))

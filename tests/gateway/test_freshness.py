@@ -122,7 +122,7 @@ async def test_isolated_node_answers_only_a_device_that_found_no_other_gateway(t
         assert await shop.sync(shop.nodes[0]) == revision
         results = [await shop.sync(node, "phone", 7)]
         await shop.wait_for_return()
-        results += [await shop.sync(node, "phone", counter) for counter in (7, 8, 9, 11)]
+        results += [await shop.sync(node, "phone", counter) for counter in (7, 7, 7, 8)]
         assert results == [RefusalCode.RETRY_ELSEWHERE, *[old_revision] * 3, RefusalCode.RETRY_ELSEWHERE]
         assert await is_gateway_ready(node.config)  # A balancer must keep the last running node.
 
@@ -151,7 +151,8 @@ async def test_probe_beside_a_late_datagram_does_not_show_that_no_other_gateway_
         assert results == [RefusalCode.RETRY_ELSEWHERE] * 2
         await shop.wait_for_return()
         assert await shop.sync_by_datagram(node, tickets[1], "phone", 7) == old_revision
-        assert [await shop.sync(node, "phone", each, PROBE_QUERY) for each in (7, 8)] == [old_revision] * 2
+        results = [await shop.sync(node, "phone", each, PROBE_QUERY) for each in (7, 8)]
+        assert results == [old_revision, RefusalCode.RETRY_ELSEWHERE]
 
 
 async def test_last_running_node_answers_the_fifth_probe_from_a_network_that_blocks_udp(tmp_path):
@@ -164,7 +165,7 @@ async def test_last_running_node_answers_the_fifth_probe_from_a_network_that_blo
             results.append(await shop.sync(shop.nodes[2], "phone", 7, PROBE_QUERY))
             await shop.wait_for_return()
         assert results == [*[refusal] * 4, old_revision]
-        assert await shop.sync(shop.nodes[2], "phone", 8) == old_revision
+        assert await shop.sync(shop.nodes[2], "phone", 8) == refusal
 
 
 async def test_isolated_node_behind_a_balancer_answers_only_the_fifth_attempt(tmp_path):
@@ -174,7 +175,7 @@ async def test_isolated_node_behind_a_balancer_answers_only_the_fifth_attempt(tm
         shop.cut_off([shop.nodes[2]])
         await shop.recall_item()
         await asyncio.sleep(LEASE_SECONDS)
-        counters, refusal = [6, 6, *[7] * 6, 8, 10], RefusalCode.RETRY_ELSEWHERE
+        counters, refusal = [6, 6, *[7] * 7, 8], RefusalCode.RETRY_ELSEWHERE
         results = [await shop.sync(shop.nodes[2], "phone", counter) for counter in counters]
         assert results == [*[refusal] * 6, *[old_revision] * 3, refusal]
 
@@ -397,5 +398,6 @@ async def test_worker_is_stale_only_while_it_stalls_and_heartbeats_commit():
     assert not monitor.detect_staleness(is_stalled=False)
 
 
-async def test_node_that_cannot_record_redirections_answers(tmp_path):
-    assert RedirectionTable(tmp_path / "absent" / "table").admit_sync(bytes(16), 0)
+async def test_node_that_cannot_write_its_table_still_redirects_each_sync_once(tmp_path):
+    table = RedirectionTable(tmp_path / "absent" / "table")
+    assert [table.admit_sync(bytes(16), each) for each in (0, 0, 1, 1)] == [False, True] * 2

@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -6,6 +8,7 @@ from fixtures.waiting import wait_until
 from splitrank.cluster.children import get_metrics_directory
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway.https.source_history import RETRYING, SCROLLING, UNKNOWN, SourceHistory
+from splitrank.gateway.redirections import RedirectionTable
 
 HOST = "192.0.2.1"
 
@@ -109,3 +112,10 @@ async def test_running_node_erases_expired_addresses(tmp_path):
         for index in range(2000):
             history.record_sync(f"2001:db8::{index:x}", get_monotonic_time() - 1000)
         await wait_until(lambda: np.count_nonzero(np.fromfile(path, np.uint32)) < 1900)
+
+
+def test_tables_of_many_workers_leave_most_of_a_small_memory_directory_free(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=64 << 20))
+    SourceHistory(tmp_path / "history", worker_count=16, max_sync_age_seconds=150)
+    RedirectionTable(tmp_path / "redirections").admit_sync(b"\xff" * 16, 0)
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) <= 16 << 20

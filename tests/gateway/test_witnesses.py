@@ -101,7 +101,7 @@ async def test_refused_connections_show_no_outage(tmp_path):
 
 @pytest.mark.parametrize("fault", ["killed", "silent"])
 async def test_feed_outlasts_the_store_nodes_for_a_device_that_has_tried_the_others(tmp_path, fault):
-    """A gateway node cannot tell this from a partition, so it refuses each device once."""
+    """A gateway node cannot tell this from a partition, so it refuses each sync once."""
     async with open_shop(tmp_path, gateway_node_count=1) as shop:
         survivor, revision = shop.nodes[3], await shop.sync(shop.nodes[3])
         for node in shop.nodes[:3]:
@@ -110,9 +110,9 @@ async def test_feed_outlasts_the_store_nodes_for_a_device_that_has_tried_the_oth
             for _ in range(2 * (fault == "killed")):
                 await node.kill()
         await asyncio.sleep(LEASE_SECONDS)
-        assert await shop.sync(survivor, "phone", 0) == _REFUSAL
-        await shop.wait_for_return()
         for slate_counter in range(6):
+            assert await shop.sync(survivor, "phone", slate_counter) == _REFUSAL
+            await shop.wait_for_return()
             start_time = get_monotonic_time()
             assert await shop.sync(survivor, "phone", slate_counter) == revision
             assert get_monotonic_time() - start_time < 0.05

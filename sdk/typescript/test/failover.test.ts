@@ -11,12 +11,12 @@ test("isolated gateways answer without a backoff once each has been tried", asyn
   await runFor(10);
   phone.sent = [];
   phone.answer = (url, body, signal) =>
-    getLevel(body) === 514
+    getLevel(body) === 515
       ? phone.serve(url, body, signal)
       : Response.json({ code: "retry_elsewhere", is_isolated: true }, { status: 503 });
   phone.device.requestSync();
   await runFor(0.2);
-  expect(phone.sent.map(({ body }) => getLevel(body))).toEqual([2, 258, 258, 514]);
+  expect(phone.sent.map(({ body }) => getLevel(body))).toEqual([3, 259, 259, 515]);
   expect(new Set(phone.sent.map(({ url }) => url)).size).toBe(2);
   expect(phone.countEvents("install")).toBe(2);
 });

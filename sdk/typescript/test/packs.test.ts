@@ -89,7 +89,7 @@ test("a sync that is refused as malformed is repeated as a compact sync", async 
   phone.device.startSession();
   await runFor(5);
   const requests = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body));
-  expect(requests.map(({ protocolLevel }) => protocolLevel)).toEqual([2, 2]);
+  expect(requests.map(({ protocolLevel }) => protocolLevel)).toEqual([3, 3]);
   expect(phone.countEvents("install")).toBe(1);
 });
 

@@ -64,7 +64,7 @@ async def save_majority_times(config: NodeConfig, clock: MajorityClock) -> NoRet
 def save_node_correction(config: NodeConfig, clock: MajorityClock) -> None:
     correction = ClockCorrection(clock.offset_seconds, clock.is_settled)
     if (clock.is_settled or clock.offset_seconds) and correction != load_node_correction(config):
-        with contextlib.suppress(FileNotFoundError):  # The supervisor recreates a deleted directory.
+        with contextlib.suppress(OSError):  # The directory is deleted or full, and the next call tries again.
             write_atomically(_get_path(config), msgspec.msgpack.encode(correction))
 
 

@@ -1,6 +1,9 @@
 """Crash-safe file replacement, and its detection."""
 
+import contextlib
+import math
 import os
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -34,3 +37,14 @@ def write_atomically(path: Path, content: bytes) -> None:
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def get_max_table_bytes(path: Path | None) -> float:
+    """Return the limit of a table in a node's memory directory, which has only 64 MiB in a container.
+
+    The other files there are mapped, so a full directory would kill their writers with SIGBUS.
+    """
+    with contextlib.suppress(OSError):
+        if path and (total_bytes := shutil.disk_usage(path.parent).total):
+            return total_bytes / 8
+    return math.inf

@@ -29,8 +29,8 @@ from splitrank.protocol.datagrams import MAX_REQUEST_MESSAGE_BYTES, PROBE_QUERY,
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, encode_frame
 from splitrank.protocol.messages import (
+    FAILOVER_LEVEL,
     MAX_RECEIPTS_PER_SYNC,
-    PROTOCOL_LEVEL,
     SYNC_PATH,
     UPLOADS_PATH,
     GatewayAddress,
@@ -414,7 +414,7 @@ class ProtocolClient:
                 uptime=self.clock.get_uptime(),
             )
             sync = replace(
-                self._create_sync_request(receipts), protocol_level=PROTOCOL_LEVEL + attempt.failover
+                self._create_sync_request(receipts), protocol_level=FAILOVER_LEVEL + attempt.failover
             )
             path, body = SYNC_PATH, encode_message(sync)
         else:

@@ -28,6 +28,7 @@ MAX_PACK_COUNT = 32
 MAX_PACK_BYTES = 4 << 20
 
 PROTOCOL_LEVEL = 2
+FAILOVER_LEVEL = 3  # Its clients also report each Failover, as the SDKs do.
 BLOCK_SIZE = 256  # Slots in a block of the library.
 MIN_BLOCK_COUNT = 4  # The lowest `max_block_count`: a slate refers to library items.
 MAX_BLOCK_COUNT = 255  # A slot fits 16 bits, and the highest value is NO_SLOT.

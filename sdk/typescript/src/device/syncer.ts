@@ -74,7 +74,7 @@ export class Syncer {
     const { catalogRevision, continuation, detailLag } = cache.cursor;
     const body = encodeMessage(SyncRequest, {
       ...cache.cursor,
-      protocolLevel: 2 + attempt.failover,
+      protocolLevel: 3 + attempt.failover,
       downloadedPackCount: downloaded.length,
       maxPackBytes: packs.getMaxPackBytes(),
       catalogRevision: catalogRevision - (continuation.length > 0 ? 0 : detailLag),

@@ -12,6 +12,7 @@ from typing import NoReturn
 import numpy as np
 
 from splitrank.environment import get_monotonic_time
+from splitrank.runtime.files import get_max_table_bytes
 
 # After a reset, a session's first sync waits 30 s or more if the device has a library.
 # So only a new installation, a scrolling device or an app up to 0.5.0 is RETRYING.
@@ -67,6 +68,8 @@ class SourceHistory:
     """
 
     def __init__(self, path: Path | None, *, worker_count: int, max_sync_age_seconds: float) -> None:
+        worker_bytes = 4 * (_SYNC_SLOTS_PER_WORKER + _RESET_SLOTS_PER_WORKER)
+        worker_count = max(int(min(worker_count, get_max_table_bytes(path) / worker_bytes)), 1)
         sync_count, reset_count = (
             _SYNC_SLOTS_PER_WORKER * worker_count,
             _RESET_SLOTS_PER_WORKER * worker_count,
