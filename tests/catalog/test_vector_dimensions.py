@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fixtures.catalog import create_item, open_catalog
-from splitrank.catalog import indexing
+from splitrank.catalog import changes, indexing
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.patches import ItemPatch
 
@@ -54,6 +54,18 @@ async def test_vectors_that_follow_the_first_import_have_one_dimension(tmp_path)
         await catalog.writer.apply_changes([ItemPatch("item-0", {"vector": create_vector(8)})], [])
         await assert_dimension(catalog.writer, 8, 16)
         await catalog.writer.reencode()
+
+
+@pytest.mark.parametrize("max_small_count", [0, 100])
+async def test_vectors_that_release_0_5_0_added_later_keep_their_dimension(
+    tmp_path, monkeypatch, max_small_count
+):
+    monkeypatch.setattr(changes, "MAX_SMALL_CHANGE_ITEM_COUNT", max_small_count)
+    async with open_catalog(tmp_path, create_items(0)) as catalog:
+        with monkeypatch.context() as patch:
+            patch.setattr(indexing, "index_dimensions", lambda *_: {})
+            await catalog.writer.apply_changes([ItemPatch("item-0", {"vector": create_vector(8)})], [])
+        await assert_dimension(catalog.writer, 8, 16)
 
 
 async def test_import_that_keeps_a_vector_of_the_old_dimension_is_refused(tmp_path):

@@ -36,6 +36,7 @@ from splitrank.catalog.sku_changes import list_stated_skus
 from splitrank.catalog.source import SourceEntry, find_skus
 from splitrank.catalog.source_versions import Operation
 from splitrank.catalog.stored_items import CatalogLookup
+from splitrank.catalog.vector_dimensions import check_unrecorded_dimension
 from splitrank.catalog.view import (
     EXPIRATIONS,
 )
@@ -181,6 +182,7 @@ class ChangeWriter:
             batch = resolve_batch(stored, changes, head.next_item_number, rules)
             item_changes = indexing.list_changes(stored.entries, batch.entries)
             check_embedding_versions(view, segment := indexing.index_changes(view, encoders, item_changes))
+            check_unrecorded_dimension(view, segment, stored)
             return batch, segment
 
         (outcomes, entries, histories, next_number, _), segment = await asyncio.to_thread(index_changes)
@@ -236,6 +238,7 @@ class ChangeWriter:
             encode_delta, base_head, view, encoders, stored.entries, batch.entries
         )
         await asyncio.to_thread(check_embedding_versions, view, encoded.segment)
+        await asyncio.to_thread(check_unrecorded_dimension, view, encoded.segment, stored)
         delta = await upload_delta(builder, view, encoded)
         outcomes: list[_Outcome] = []
 

@@ -7,8 +7,9 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.encoder import ItemEncoder
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.segments import Segment, create_table
+from splitrank.catalog.segments import Segment, assign_revision, create_table
 from splitrank.catalog.source import SourceEntry
+from splitrank.catalog.stored_items import StoredItems
 from splitrank.catalog.view import ITEMS, REVISION_DTYPE, SKETCHES, CatalogView, ItemNumbers
 from splitrank.protocol.displays import decode_item_id
 
@@ -56,6 +57,25 @@ def check_dimensions(view: CatalogView, changes: Segment) -> None:
     changed_numbers = table.keys if np.count_nonzero(dimensions) > 1 else table.keys[:0]
     expected = _find_kept_dimension(view, changed_numbers, int(table.columns["space_dimension"].max()))
     expected = expected or _find_mode(dimensions)
+    _require_dimension(view, changes, expected)
+
+
+def check_unrecorded_dimension(view: CatalogView, changes: Segment, stored: StoredItems) -> None:
+    """As `check_dimensions`, for the vectors that release 0.5.0 added to a catalog that began without any."""
+    table, sketches = changes.get(DIMENSIONS), view.get_chain(SKETCHES)
+    if not (table and table.columns["dimension"].any()) or table.columns["space_dimension"].any():
+        return
+    numbers = np.setdiff1d(sketches.list_keys(), table.keys)
+    numbers = numbers[sketches.get_rows(numbers, _SKETCH_DTYPE)["length"] > 0]
+    for display in view.get_chain(ITEMS).get_contents(numbers[:1]):
+        stored.load_names([item_id := decode_item_id(display, view.display_dictionary)])
+        if (entry := stored.entries.get(item_id)) and entry.item and entry.item.vector:
+            _require_dimension(view, assign_revision(changes, 1), len(entry.item.vector) // 4)
+
+
+def _require_dimension(view: CatalogView, changes: Segment, expected: int) -> None:
+    table = changes[DIMENSIONS]
+    dimensions = table.columns["dimension"]
     if len(indexes := np.flatnonzero((dimensions > 0) & (dimensions != expected))):
         view = CatalogView([*view.segments, changes])
         (display,) = view.get_chain(ITEMS).get_contents(table.keys[indexes[:1]])
