@@ -47,3 +47,20 @@ Nine third-party catalogs, with 125,519 items, give the same items and exclusion
 A plain file, a WooCommerce export, a Shopify export and a Merchant feed were rewritten in 230 ways that spreadsheets and people produce. None crashed, and 15
 were refused with their cause. None changed an amount, unless its cell was emptied or `n/a`. Plain CSV keeps an identifier such as `1001.0` as written, as 0.3.0
 did, because it may be the shop's real one.
+
+## Leads of the reviews and tests of 0.5.0
+
+| Lead | Result |
+|---|---|
+| A JSON update's `active: true` is lost if another record has `published` | Reproduced. The synonym's value now fills the omitted key (`test_status_key_counts_beside_another_record_with_its_synonym`) |
+| `no` in `qty_refunded` refuses an order file | Reproduced. It now counts as 0 (`test_word_for_no_refunded_quantity_leaves_the_purchase`) |
+| After an import with a `status` of only stock, an update skips new products without it | Reproduced, and kept: that column may hold `draft` next time, and the warning names it. `pause`, `disclosure_date` and expired rows follow the same documented rule, and were not run |
+| The JSON time `infinity` refuses the file | It does, with its line and field. Kept. The Parquet map with lists as keys was not run |
+| Updates of Shopify and Wix | Eight forms: six gave the right price, one was refused, and one skipped its row with a warning |
+| A large Parquet file | 120,000 rows in 18 row groups were imported in parts. Every 97th price was compared, and right |
+| A full temporary disk | The import failed with that cause, changed nothing, and succeeded on another directory |
+| Backup and restore with histories | On one node, the restored versions still overruled older ones, a pending change applied, and a replay worked |
+| WooCommerce, Wix and XML files | Now in the [model-based test](catalog-model-test.md) |
+| A change of a SKU that two products have until an import ends | [Fixed](bug-journal-misses-moved-sku.md) |
+| The vectors of a catalog that began without any | [Fixed](bug-unrecorded-vector-dimension.md) |
+| Two products in one row of the SKU index, partitions, catalogs of 0.4.0, Spark and BigQuery themselves | Not run |

@@ -324,3 +324,23 @@ async def test_import_gives_no_earlier_change_to_a_product_that_shares_a_sku_lat
             await shop.send_event("S", 1, price="9")
             await shop.send_event("vest", 2, skus=["V", "S"])
         assert await shop.list_prices() == {"shirt": "9", "vest": "40", "mug": "12"}
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+async def test_change_reaches_a_sku_that_a_request_has_stopped_the_file_from_sharing(tmp_path, is_prepared):
+    async with open_shop(tmp_path, format_rows(SIZES)) as shop:
+        async with shop.run_import(format_rows({"S": 21, "M": 25}) + "S,vest,Vest,40,true,1\n", is_prepared):
+            await shop.send_event("shirt", skus=["M"])
+            await shop.send_event("S", price="9")
+        assert await shop.list_prices() == {"shirt": "25", "vest": "9", "mug": "12"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-changes-of-shared-skus.md")
+@pytest.mark.parametrize("is_prepared", [False, True])
+async def test_change_of_a_sku_of_the_file_misses_its_next_product(tmp_path, is_prepared):
+    async with open_shop(tmp_path, format_rows({"M": 25})) as shop:
+        async with shop.run_import(format_rows(SIZES), is_prepared):
+            await shop.send_event("S", 1, sale_price="9")
+            await shop.send_event("shirt", 2, skus=["M"])
+            await shop.send_event("vest", 3, title="Vest", price="40", skus=["S"])
+        assert not (await shop.catalog.writer.find_items(["vest"]))["vest"].sale_price

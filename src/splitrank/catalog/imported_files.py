@@ -70,14 +70,14 @@ class PreparedImport:
         owner_keys = [part.sku_keys[np.isin(part.sku_keys[:, 0], keys), 1] for part in self.parts]
         return find_entries_by_keys([self.table], np.concatenate(owner_keys)).values()
 
-    def _find_products(self, names: Collection[str]) -> dict[str, str]:
-        """Return the `item_id` of the changed product that has each of `names` as a SKU."""
+    def _find_products(self, names: Collection[str]) -> dict[str, list[str]]:
+        """Return the changed product that each of `names` names as a SKU, or else all that have it."""
         owners = StoredItems({entry.item_id: entry for entry in self._find_sku_owners(names)})
-        products = {
-            name: choose_product(sku, (owners.entries[each].item for each in owners.list_owner_ids(sku)))
-            for name, sku in zip(names, map(normalize_sku, names), strict=True)
-        }
-        return {name: product.item_id for name, product in products.items() if product}
+        product_ids = {}
+        for name, sku in zip(names, map(normalize_sku, names), strict=True):
+            product = choose_product(sku, (owners.entries[each].item for each in owners.list_owner_ids(sku)))
+            product_ids[name] = [product.item_id] if product else [*owners.list_owner_ids(sku)]
+        return product_ids
 
     def _select_item_ids(self, names: Collection[str], later: LaterChanges) -> set[str]:
         """Return those of `names` that identify an item of the import, or one that a later change adds."""
@@ -97,9 +97,10 @@ class PreparedImport:
         history_names = {*later.histories, *(name for part in self.parts for name in part.contested_skus)}
         names = history_names.union(each.name for each, *_ in later.journal if each.name)
         named_ids = self._select_item_ids(names, later)
-        product_ids = self._find_products(names - named_ids)
+        owner_ids = self._find_products(names - named_ids)
+        product_ids = {name: each[0] for name, each in owner_ids.items() if len(each) == 1}
         operations = defaultdict(list)
-        owners = SkuOwners(product_ids)
+        owners = SkuOwners(owner_ids)
         for journaled, unix_time, _ in later.journal:
             for operation in list_targets(journaled, named_ids, owners):
                 operations[operation.item_id].append(

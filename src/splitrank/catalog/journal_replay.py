@@ -60,11 +60,12 @@ def merge_journal(
 class SkuOwners:
     """The products of SKUs at a position of the journal. `product_ids` has those of the import, by name."""
 
-    def __init__(self, product_ids: Mapping[str, str]) -> None:
+    def __init__(self, product_ids: Mapping[str, Sequence[str]]) -> None:
         self._owner_ids: dict[str, set[str]] = defaultdict(set)
         self._skus: dict[str, set[str]] = defaultdict(set)  # By `item_id`.
-        for name, product_id in product_ids.items():
-            self._add_skus(product_id, [normalize_sku(name)])
+        for name, owner_ids in product_ids.items():
+            for product_id in owner_ids:
+                self._add_skus(product_id, [normalize_sku(name)])
 
     def _add_skus(self, product_id: str, skus: Sequence[str]) -> None:
         self._skus[product_id].update(skus)

@@ -153,3 +153,23 @@ def test_row_of_a_group_describes_it_unless_its_variants_are_another_product(tmp
         "id,item_group_id,title,price\n7,,Sofa,450\n20,7,{},500\n21,7,{},600\n".format(*titles)
     )
     assert (catalog["7"].title, catalog["7"].price) == ("Sofa", "500")
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "item_id,sku,title,price\nhat,HAT-S,Hat,10\nhat,HAT-M,Hat,20\ncap,CAP-1,Cap,5\nbag,BAG-1,Bag,7\n",
+        "Handle,Title,Option1 Value,Variant SKU,Variant Price\n"
+        "hat,Hat,S,HAT-S,10\nhat,,M,HAT-M,20\ncap,Cap,Default Title,CAP-1,5\nbag,Bag,Default Title,BAG-1,7\n",
+    ],
+    ids=["plain", "shopify"],
+)
+def test_column_of_skus_updates_their_variants(tmp_path, content):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(content)
+    result = catalog.update_file("sku,stock,price\nHAT-S,0,10\nCAP-1,3,6\nNEW-1,1,1\n")
+    assert result.unknown_item_ids == ["NEW-1"]
+    assert catalog.list_prices() == {"hat": "20", "cap": "6", "bag": "7"}
+    catalog.update_file('{"sku": "HAT-S", "stock": 2}\n{"sku": "BAG-1", "published": false}\n')
+    assert catalog.list_prices() == {"hat": "10", "cap": "6"}
+    assert catalog["hat"].title == "Hat"

@@ -9,6 +9,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS
 from splitrank.catalog.readers.context import DATABASE_NULLS, ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, RegionalListing
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat
@@ -30,9 +31,9 @@ from splitrank.catalog.readers.values import (
 from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
-from splitrank.tables.columns import ColumnNames, Row
+from splitrank.tables.columns import ColumnNames, Row, is_sku_column
 from splitrank.tables.currencies import find_currencies
-from splitrank.tables.delimited import TableError
+from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.rows import strip_zero_fraction
 
 # fmt: off
@@ -107,7 +108,11 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         STATE_FIELDS
     )
 
-    is_merchant = context.format in MERCHANT_FORMATS
+    # A table's row with a description would add a product, which an update refuses for a stored SKU.
+    may_name_variants = context.format in MERCHANT_FORMATS or (
+        is_sku_column(normalize_name(context.columns.get("item_id", "")))
+        and context.columns.keys().isdisjoint(DESCRIPTIVE_FIELDS)
+    )
 
     keeps_empty_stock = context.has_woocommerce_stock and context.has_column("availability", "stock")
 
@@ -145,7 +150,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             offer_regions, availability, _, _, _, _, _, expiration_date,
         ) = row  # fmt: skip
         item_id = parse_item_id(item_id)
-        if is_merchant and not (variant_id or context.has_field("item_group_id")):
+        if may_name_variants and not (variant_id or context.has_field("item_group_id")):
             group_id = context.find_stored_parent(item_id)
         if structured_title and not title.strip():
             title = _DIGITAL_SOURCE_TYPE.sub("", structured_title).strip()

@@ -331,6 +331,10 @@ def _find_parent_ids(
     references = catalog.missing_parents
     if catalog.format in MERCHANT_FORMATS:
         pairs = find_offer_groups(catalog, find_items, layout, names_products="item_id" in options.columns)
+    elif catalog.format == CatalogFormat.CSV:
+        names = references - {item.item_id for item in find_items(references)}
+        items = find_items((), names) if names else ()
+        pairs = [(name, item.item_id) for item in items for name in list_offer_ids(item) & names]
     else:
         skus = frozenset(name for name in references if not name.startswith("id:"))
         items = find_items([name.removeprefix("id:") for name in references], skus)
