@@ -13,8 +13,8 @@ One run on three nodes with two faults had no violation, and 18 and 17 outcomes 
 | Finding | Cause | Change |
 |---|---|---|
 | Kotlin read 33 and 50 MB of one response, and Swift 67 | The core stops at 4 MiB, and closes after a random delay. The hosts' threads read on meanwhile, into memory | The core passes the limit. Kotlin now takes 7 to 8 MB, with the sockets' buffers |
-| **Open: Swift on Linux still reads 16 to 400 MB** from a server on loopback | Foundation's `cancel` blocked for up to 0.6 s, while 15,000 chunks queued for the delegate. It appears to wait until libcurl has emptied the socket | Cancelling at the limit did not fix it. Apple's `URLSession` is another implementation, and was not tested. `test_fast_response_is_not_read_far_beyond_the_size_limit` is expected to fail for Swift |
-| **Open: Swift on Linux can crash** if such a response ends while it is being cancelled | A fatal error in Foundation's `TaskRegistry`. With responses of 64 MB, 3 of about 18 processes stopped answering, and one was seen to crash so. Cancelling at the limit probably makes that more likely | None. Apple's Foundation has no such class. No test expects it, because it is a race |
+| Swift on Linux still read 16 to 400 MB from a server on loopback | Foundation's `cancel` blocked for up to 0.6 s, while 15,000 chunks queued for the delegate. It appears to wait until libcurl has emptied the socket | Cancelling at the limit did not fix it. Apple's `URLSession` is another implementation, and was not tested. [Linux now uses libcurl](bug-swift-reads-oversized-response.md) |
+| Swift on Linux could crash if such a response ends while it is being cancelled | A fatal error in Foundation's `TaskRegistry`. With responses of 64 MB, 3 of about 18 processes stopped answering, and one was seen to crash so. Cancelling at the limit probably makes that more likely | The same. Apple's Foundation has no such class |
 | Swift's headers had a different order in each process | A dictionary's order | The host sets them sorted. Linux's Foundation has a dictionary of its own, so the driver also gets `SWIFT_DETERMINISTIC_HASHING`, and the check cannot verify this fix |
 | Some devices sent one upload more | A host uploads in the background, so the last session's upload raced with the end of the run. Each idle device agreed with its active partner | For hosts, the trace ends with the last session |
 

@@ -68,7 +68,7 @@ build/android/driver.jar: $(KOTLIN_SOURCES) sdk/android/test/Driver.kt | kotlin 
 build/android/api-check.jar: $(KOTLIN_SOURCES) sdk/android/src/android/kotlin/splitrank/AndroidPlatform.kt | kotlin .tools/jars/installed
 	$(KOTLINC) -no-jdk -cp $(KOTLIN_LIBRARIES):$(JAR_DIRECTORY)/com.android.android-23.jar $^ -d $@
 
-build/ios/release/Driver: $(shell find sdk/ios -name '*.swift') $(SWIFT_CORE) | .tools/swift/run
+build/ios/release/Driver: $(shell find sdk/ios -name '*.swift' -o -name shim.h) $(SWIFT_CORE) | .tools/swift/run
 	.tools/swift/run swift build -c release --package-path sdk/ios/test --scratch-path build/ios -Xcc -I/usr/include/webkitgtk-4.1
 	touch $@
 

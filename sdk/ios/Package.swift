@@ -1,9 +1,9 @@
 // swift-tools-version:5.9
 import PackageDescription
 
-// Apple's platforms have JavaScriptCore and CryptoKit. On Linux, these modules replace them.
+// Apple's platforms have JavaScriptCore, CryptoKit and a sound URLSession. On Linux, these modules replace them.
 #if os(Linux)
-  let linuxModules = ["CJavaScriptCore", "COpenSSL"]
+  let linuxModules = ["CCurl", "CJavaScriptCore", "COpenSSL"]
 #else
   let linuxModules: [String] = []
 #endif

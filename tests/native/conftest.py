@@ -12,3 +12,9 @@ def start_app(tmp_path):
     if "NATIVE_HOST" not in os.environ:
         pytest.skip("run `make test-android` or `make test-ios`")
     return functools.partial(run_app, os.environ["NATIVE_HOST"], tmp_path / "app")
+
+
+@pytest.fixture(params=["default", "URLSession"] if os.environ.get("NATIVE_HOST") == "ios" else ["default"])
+def each_http_client(request, monkeypatch):
+    """Swift uses libcurl on Linux, and URLSession on Apple's platforms."""
+    monkeypatch.setenv("USES_URL_SESSION", str(int(request.param == "URLSession")))

@@ -50,6 +50,7 @@ async def test_requests_and_datagrams_reach_the_second_address(start_app, tmp_pa
             await wait_until(has_answered_datagram)
 
 
+@pytest.mark.usefixtures("each_http_client")
 async def test_connection_that_stops_answering_is_replaced(start_app, tmp_path):
     """The server offers HTTP/2, with which a cancelled request leaves its connection open."""
     writers = []

@@ -2,8 +2,11 @@
 
 import asyncio
 import base64
-import os
+import contextlib
+import itertools
 import re
+import socketserver
+import threading
 
 import pytest
 from aiohttp import test_utils, web
@@ -276,6 +279,7 @@ async def test_pictures_are_prefetched_and_read_offline_without_a_request(start_
         assert count_photo_requests() == 40
 
 
+@pytest.mark.usefixtures("each_http_client")
 async def test_gateway_can_set_no_cookie_redirect_nothing_and_cannot_stream_without_end(start_app):
     requests, is_stream_closed = [], asyncio.Event()
 
@@ -304,12 +308,6 @@ async def test_gateway_can_set_no_cookie_redirect_nothing_and_cannot_stream_with
     assert all("Cookie" not in request.headers and request.path != "/elsewhere" for request in requests)
 
 
-@pytest.mark.xfail(
-    os.environ.get("NATIVE_HOST") == "ios",
-    reason="on Linux, URLSession cannot cancel a task while its socket has data",
-    raises=AssertionError,
-    strict=False,
-)
 async def test_fast_response_is_not_read_far_beyond_the_size_limit(start_app):
     sent_megabytes = asyncio.Queue()
 
@@ -322,8 +320,7 @@ async def test_fast_response_is_not_read_far_beyond_the_size_limit(start_app):
                 count += 1
         finally:
             sent_megabytes.put_nowait(count)
-        # Foundation on Linux can crash if a response ends while it is being cancelled.
-        await asyncio.Event().wait()
+        return response
 
     application = web.Application()
     application.add_routes([web.route("*", "/{path:.*}", answer_request)])
@@ -333,6 +330,37 @@ async def test_fast_response_is_not_read_far_beyond_the_size_limit(start_app):
         await wait_until(lambda: sent_megabytes.qsize() >= 2)
     # The limit of 4 MiB, and the socket buffers of both sides.
     assert max(sent_megabytes.get_nowait() for _ in range(2)) <= 24
+
+
+async def test_app_survives_oversized_responses_that_end_during_their_cancellation(start_app):
+    """With Linux's URLSession, about one such cancellation in a hundred ends the process."""
+    body = memoryview(bytes(64 << 20))
+    sizes = itertools.cycle(megabytes << 20 for megabytes in (8, 16, 32, 64))
+
+    class Handler(socketserver.BaseRequestHandler):
+        """A thread sends faster than the app reads, so the socket has data until the response ends."""
+
+        def handle(self):
+            with contextlib.suppress(ConnectionError):
+                self.request.recv(1 << 16)
+                size = next(sizes)
+                self.request.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n" % size)
+                self.request.sendall(body[:size])
+                self.request.sendall(b"\r\n0\r\n\r\n")
+                while self.request.recv(1 << 16):
+                    pass
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            async with start_app() as app:
+                for _ in range(20):
+                    await app.open_device([f"http://127.0.0.1:{server.server_address[1]}"], create_token())
+                    await app.call("enableSessions")
+                    await app.wait_for_next_event("failure")
+                    await app.call("close")
+        finally:
+            await asyncio.to_thread(server.shutdown)
 
 
 async def test_bad_calls_get_errors_that_name_the_cause(start_app):

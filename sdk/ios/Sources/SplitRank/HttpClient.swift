@@ -5,7 +5,20 @@ import Foundation
 #endif
 
 /// Streams responses, without cookies or a cache.
-final class HttpClient: NSObject, URLSessionDataDelegate, @unchecked Sendable {
+protocol RequestSender {
+  /// Return a function that cancels `request`. It fails after the chunk that exceeds `maxBytes`.
+  func sendRequest(_ request: URLRequest, followsRedirects: Bool, maxBytes: Int, sendMessage: @escaping ([Any?]) -> Void) -> () -> Void
+}
+
+#if os(Linux)
+  /// The tests set it to run the client of Apple's platforms.
+  @_spi(Testing) public var usesUrlSession = false
+  var requestSender: RequestSender { usesUrlSession ? HttpClient.shared : CurlClient.shared }
+#else
+  var requestSender: RequestSender { HttpClient.shared }
+#endif
+
+final class HttpClient: NSObject, RequestSender, URLSessionDataDelegate, @unchecked Sendable {
   static let shared = HttpClient()
 
   private let delegateQueue = OperationQueue()
@@ -40,7 +53,6 @@ final class HttpClient: NSObject, URLSessionDataDelegate, @unchecked Sendable {
     }
   }
 
-  /// Return a function that cancels `request`. It fails after the chunk that exceeds `maxBytes`.
   func sendRequest(_ request: URLRequest, followsRedirects: Bool, maxBytes: Int, sendMessage: @escaping ([Any?]) -> Void)
     -> () -> Void
   {

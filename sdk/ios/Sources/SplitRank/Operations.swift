@@ -49,7 +49,7 @@ final class Operations: @unchecked Sendable {
       for (name, value) in try (parseJson(getText(4)) as [String: String]).sorted(by: <) {
         request.setValue(value, forHTTPHeaderField: name)
       }
-      cancellers[id] = HttpClient.shared.sendRequest(request, followsRedirects: getNumber(6) != 0, maxBytes: Int(getNumber(7))) {
+      cancellers[id] = requestSender.sendRequest(request, followsRedirects: getNumber(6) != 0, maxBytes: Int(getNumber(7))) {
         self.sendMessage(id, $0)
       }
     default:

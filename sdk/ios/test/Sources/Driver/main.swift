@@ -2,6 +2,8 @@
 import Foundation
 @_spi(Testing) import SplitRank
 
+usesUrlSession = ProcessInfo.processInfo.environment["USES_URL_SESSION"] == "1"
+
 struct LinuxPlatform: Platform {
   let dataDirectory = URL(fileURLWithPath: CommandLine.arguments[1])
   let bootId = "boot"
