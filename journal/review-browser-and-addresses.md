@@ -31,6 +31,6 @@ Each ran once. The resolver of the client's process gave the host several addres
 ## Not tried
 
 - The dashboard, the gRPC channel, Android, Swift and Node.js were only read. No uploads ran under faults.
-- A press animation or a new row may end the rest before the click, which would credit the neighbours again.
-- After a tap or long press, no rest starts until the feed scrolls.
-- `getaddrinfo` returns a link-local IPv6 address's scope separately, and `connection.py` keeps only the address.
+- A press animation or a new row may end the rest before the click, which would credit the neighbours again. [Since fixed](bug-press-ends-rest.md).
+- After a tap or long press, no rest starts until the feed scrolls. That stays: a tap may open a page over the feed, whose time would count for the covered tiles.
+- `getaddrinfo` returns a link-local IPv6 address's scope separately, and `connection.py` keeps only the address. [Since fixed](bug-link-local-address.md).

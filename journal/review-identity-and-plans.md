@@ -38,5 +38,5 @@ No existing assertion about behaviour became weaker. One size limit was raised.
 - The bounds of variants, checkpoints and lookups were only read.
 - Kotlin, Swift, React Native, pauses, partitions, and plans in a cluster with nodes of both releases.
 - A full planning starts again at its first batch after any batch fails three times, so frequent repairs by commits might starve the last regions.
-- A product that is ordered by SKU while it is sold out may return to the feed if that variant is deleted before the restock.
+- A product that is ordered by SKU while it is sold out may return to the feed if that variant is deleted before the restock. [Since fixed](bug-sold-out-variant-returns.md).
 - A catalog of 0.5.0 that began without vectors has no recorded dimension, so its first change after the upgrade may add another.

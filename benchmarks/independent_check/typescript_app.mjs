@@ -1,11 +1,14 @@
 // The same app as python_app.py on the TypeScript SDK. Its storage compresses, as IndexedDB does.
-import { renameSync, rmSync, writeFileSync } from "node:fs";
+import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { deflateSync } from "node:zlib";
 import { recordEvent, runCommand } from "./typescript_commands.mjs";
 
 const [gateways, token, directory, hasConsent, dailyEpsilon] = JSON.parse(process.argv[2]);
 const { Device } = await import(`${process.argv[3]}/src/splitrank/demo/storefront/static/splitrank.js`);
+
+// The process's time includes the compiler's threads, and the elapsed time includes the other devices.
+globalThis.readThreadSeconds = () => parseInt(readFileSync("/proc/thread-self/schedstat", "utf8")) / 1e9;
 
 const storage = {
   load: async () => ({}),

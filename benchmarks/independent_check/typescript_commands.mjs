@@ -1,13 +1,14 @@
 // The commands of python_app.py, for Node and for the native hosts.
 const events = [];
+// A native host has no clock of processor time, so the elapsed time is its upper bound.
+const getThreadSeconds = () => globalThis.readThreadSeconds?.() ?? performance.now() / 1e3;
 
 function browseFeed(device, isActive) {
   const durations = [];
   const timeCall = (name, ...parameters) => {
-    const [start, usage] = [performance.now(), globalThis.process?.cpuUsage()];
+    const start = getThreadSeconds();
     const result = device[name](...parameters);
-    // Each of the two is an upper bound on the processor time of this thread.
-    durations.push(Math.min((performance.now() - start) / 1e3, usage ? process.cpuUsage(usage).user / 1e6 : Infinity));
+    durations.push(getThreadSeconds() - start);
     return result;
   };
   for (let index = 0; isActive && index < 300; index++)

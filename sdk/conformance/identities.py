@@ -288,6 +288,11 @@ def create_identity_cases(create_response):
         name: {"body": _create_body(create_response, rows, **fields or {}), "calls": calls}
         for name, (rows, calls, fields) in SCENARIOS.items()
     }
+    restock = _create_body(create_response, [Row("x", "0-S"), Row("y")], catalog_revision=9)
+    cases["order of a sold-out variant"] = {
+        "body": _create_body(create_response, [Row("x", "0-M", is_available=False), Row("y")]),
+        "calls": [["record_order", "x-M"], ["install", restock], _LIST_FEED],
+    }
     rows, ordered_numbers = [Row("x"), Row("y")], np.array([0, 900], "<u4").tobytes()
     cases["orders in the token"] = {
         "body": _create_body(create_response, rows),

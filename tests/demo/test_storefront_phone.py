@@ -129,6 +129,18 @@ async def test_tap_or_long_press_after_a_rest_is_interest_in_one_tile(page, inde
     assert await list_liked_indexes(page) == [index]
 
 
+async def test_tile_that_moves_during_a_press_does_not_credit_the_neighbours(page):
+    await rest_on_feed(page)
+    tile, session = page.locator(".tile").first, await page.context.new_cdp_session(page)
+    points = [await get_touch_point(tile)]
+    await session.send("Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": points})
+    await page.locator(".tile").nth(4).evaluate("(element) => void (element.style.translate = '0 900px')")
+    await wait_for_layout(page)
+    await session.send("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
+    await expect(tile).to_have_class("tile liked")
+    assert await list_liked_indexes(page) == [0]
+
+
 @pytest.mark.parametrize(("index", "rest_ms"), [(1, 0), (4, 0), (1, 4000)])
 async def test_neighbours_of_a_long_press_are_skips_unless_the_feed_rested(page, index, rest_ms):
     titles = await start_frozen_session(page)

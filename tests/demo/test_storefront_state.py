@@ -207,7 +207,8 @@ async def test_tabs_that_reach_the_server_at_once_replace_the_identity_once(cont
 
     async def is_every_tab_waiting():
         paused_count = sum([await page.evaluate("isPaused") for page in pages])
-        return paused_count + len((await pages[0].evaluate("navigator.locks.query()"))["pending"]) == 2
+        locks = (await pages[0].evaluate("navigator.locks.query()"))["pending"]
+        return paused_count + sum(not each["name"].startswith("splitrank-counts/") for each in locks) == 2
 
     await wait_until(is_every_tab_waiting)
     for page in pages:

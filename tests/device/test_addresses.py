@@ -59,3 +59,15 @@ async def test_datagrams_reach_the_middle_address(monkeypatch):
     with contextlib.closing(server), drop_packets(port):
         assert await has_answer(send_request)
         assert await asyncio.wait_for(send_request(), 60) == b"ok", "the working address stays first"
+
+
+async def test_link_local_address_keeps_its_scope(monkeypatch):
+    hosts = []
+
+    async def create_connection(_, host, port):
+        hosts.append(host)
+
+    patch_resolver(monkeypatch, ["fe80::1%1"])
+    monkeypatch.setattr(asyncio.get_running_loop(), "create_connection", create_connection)
+    await Connection(parse_endpoint(f"http://{HOST}:1")).connect()
+    assert hosts == ["fe80::1%1"]

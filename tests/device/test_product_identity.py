@@ -42,6 +42,7 @@ EXPECTED_RESULTS = {
     "marks": [{"mug", "7"}],
     "hidden outside the library": [["lamp-900"], ["mug", "lamp-900-M", "lamp-900"], ["lamp-900"]],
     "campaign periods": [[*LAMPS[:2], *LAMPS[3:5]], {*LAMPS[5:7], "mug"}],
+    "order of a sold-out variant": [{"y"}],
     "expirations": [{"lamp-900", "x", "y", "z"}, {"y", "z"}, {"y", "z"}, {"z"}],
     "orders in the token": [{"lamp-900", "x", "y"}, {"y"}],
 }

@@ -756,5 +756,28 @@ async def test_daily_cap_covers_the_unsaved_impressions_of_other_tabs(site, open
     for index in range(4):
         tab = tabs[index] if index < 2 else await open_tab(token=token)
         await tab.wait_for_function(f"[...storage.sharedCounts.counts.values(), 0][0] === {min(index, 2)}")
+        await tab.evaluate("dispatchEvent(new Event('focus'))")
+        await tab.wait_for_function("storage.sharedCounts.hasLock")
         tile_counts.append(await tab.evaluate("device.getNextTiles(4).filter((tile) => tile.label).length"))
     assert tile_counts == [1, 1, 0, 0]
+
+
+async def test_tabs_that_rank_at_the_same_moment_keep_the_daily_cap(site, open_tab):
+    """Each device has its own connection, channels and locks, like a tab."""
+    operator = site[3]
+    fields = {"item_ids": ["item-207"], "action": "pin", "positions": [1], "segments": ["simultaneous"]}
+    await operator.set_campaign("simultaneous", **fields, label="Sponsored", daily_cap=1)
+    tab = await open_tab(token=operator.issue_token("simultaneous", segment="simultaneous"))
+    await tab.evaluate("""async () => {
+      const { Device, IndexedDbStorage } = await import("/splitrank.js");
+      const options = { ...device.client.runner.options, storage: new IndexedDbStorage() };
+      window.devices = [device, await Device.open(options)];
+      window.storages = [storage, options.storage];
+    }""")
+    await tab.wait_for_function(
+        "devices.every((each) => each.client.feed.pool.campaigns.length > 0) || void device.requestSync()",
+        polling=500,
+    )
+    await tab.wait_for_function("storages.some((each) => each.sharedCounts.hasLock)")
+    tiles = "devices.flatMap((each) => each.getNextTiles(4))"
+    assert await tab.evaluate(f"{tiles}.filter((tile) => tile.label).length") == 1

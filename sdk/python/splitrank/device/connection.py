@@ -93,7 +93,7 @@ class _HostSocket:
             await connect_to_address(host)
             return
         entries = await asyncio.get_running_loop().getaddrinfo(host, port, type=self._socket_type)
-        addresses = (str(address[0]) for *_, address in entries)
+        addresses = (_format_address(*address) for *_, address in entries)
         error = OSError(f"{host} has no address")
         for address in _ADDRESS_ORDERS[self._socket_type].sort_addresses(addresses, port):
             self._unanswered_address = address
@@ -108,6 +108,11 @@ class _HostSocket:
         if self._unanswered_address is not None:
             _ADDRESS_ORDERS[self._socket_type].record_failure(self._unanswered_address, self.endpoint.port)
             self._unanswered_address = None
+
+
+def _format_address(host: object, _port: object, _flow_info: int = 0, scope_id: int = 0) -> str:
+    """A link-local IPv6 address is reachable only with its scope."""
+    return f"{host}%{scope_id}" if scope_id else str(host)
 
 
 def _is_ip_address(host: str) -> bool:

@@ -211,9 +211,13 @@ class Feed:
 
     def exclude_item(self, name: str, *, is_order: bool) -> None:
         with self._lock:
-            added = _create_exclusion(name, self.resolve_name(name))
+            exclusion = _create_exclusion(name, product := self.resolve_name(name))
+            # A sold-out product may return without that variant.
+            added = {
+                each.key: each for each in (product.create_exclusion() if product else exclusion, exclusion)
+            }
             previous = self.behaviour.ordered_items if is_order else self.behaviour.hidden_items
-            items = (*(each for each in previous if each.key != added.key), added)
+            items = (*(each for each in previous if each.key not in added), *added.values())
             if is_order:
                 self.behaviour = self.behaviour._replace(ordered_items=items[-MAX_ORDERED_COUNT:])
             else:

@@ -162,7 +162,9 @@ export class DomTracker extends VisibilityTracker {
       if (isIntersecting) this.visibleFractions.set(target, Math.max(intersectionRatio, screenFraction));
       else this.visibleFractions.delete(target);
     }
-    if (!this.pointedElement || this.pointedElement !== this.findPointedElement()) this.restartFocus();
+    // A press may animate its tile or add a row. That must not end the rest before the click.
+    if (!this.press && (!this.pointedElement || this.pointedElement !== this.findPointedElement()))
+      this.restartFocus();
     this.setVisibleTiles(this.getTiles(this.listVisibleElements()));
   }
 }

@@ -289,8 +289,8 @@ export class IndexedDbStorage implements SharedStorage {
     this.database = database;
     this.channel = new BroadcastChannel(`splitrank/${this.name}`);
     this.channel.onmessage = () => this.reportChange();
-    this.sharedCounts.connect(`splitrank-counts/${this.name}`);
     for (const type of LIFECYCLE_EVENTS) globalThis.document?.addEventListener(type, this.handleLifecycle);
+    if (!this.holdsPreviews) await this.sharedCounts.connect(`splitrank-counts/${this.name}`);
   }
 
   /** A frozen tab may still get messages. A transaction that it started would never end, and block the other tabs. */
