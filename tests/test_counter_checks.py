@@ -19,6 +19,8 @@ RULES_BY_KEY = {
     ("phone", "base"): RULES,
     ("phone", "frozen"): RULES._replace(frozen_model=MODEL),
     ("phone", "other arm"): RULES._replace(counters=RULES.counters._replace(arm_codes=b"bbbbcccc")),
+    ("phone", "no counters"): wire.FeedRules(),
+    ("phone", "no counters in another arm"): wire.FeedRules(arms=(wire.ArmAssignment("test", "other"),)),
 }
 
 
@@ -32,6 +34,8 @@ RULES_BY_KEY = {
         (1, "base", False, 0, b"aaaabbbb"),
         (1, "frozen", True, 0, b"aaaabbbb"),
         (1, "other arm", True, 2, b"bbbb"),
+        (1, "no counters", True, 2, b"aaaabbbb"),
+        (1, "no counters in another arm", True, 2, b""),
     ],
 )
 def test_suffix_follows_from_all_states_of_the_session(

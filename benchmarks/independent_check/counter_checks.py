@@ -41,7 +41,10 @@ def list_counter_suffixes(training, rules_by_key, models):
     arm_codes = b"".join(
         code
         for code in _list_arm_codes(last_rules)
-        if all(code in _list_arm_codes(each) for each in held_rules)
+        if all(
+            code in _list_arm_codes(each) if each.counters else each.arms == last_rules.arms
+            for each in held_rules
+        )
     )
     sources = [(0, zlib.crc32(name.encode())) for name in ("", *last_rules.counters.surfaces)]
     sources += [(1, each.campaign_id) for each in last_rules.campaigns]

@@ -15,7 +15,7 @@ from splitrank.privacy.budget import PrivacyLimits
 from splitrank.privacy.counters import CounterSubject, TileOutcome, decode_counter
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
-from splitrank.protocol.rules import CampaignRule, CounterRules, FeedRules, RuleAction
+from splitrank.protocol.rules import ArmAssignment, CampaignRule, CounterRules, FeedRules, RuleAction
 from splitrank.protocol.versions import PrivacyParameters
 from splitrank.protocol.wire import decode_request
 
@@ -249,3 +249,46 @@ def test_rules_that_an_earlier_sdk_stored_without_counters_are_requested_again(c
     phone.restart()
     phone.open_feed()
     assert decode_request(phone.get_requests(SYNC_PATH)[-1].body, SyncRequest).rules_digest == expected
+
+
+@pytest.mark.parametrize("change", ["nothing", "weights", "consent"])
+def test_tap_after_a_return_from_the_background_counts_with_the_tiles_of_its_call(change):
+    phone = create_exact_phone()
+    device = phone.device
+    tile, *_ = device.get_next_tiles(4)
+    if change == "consent":
+        device.set_consent(False)
+        device.set_consent(True)
+    device.end_session()
+    if change == "weights":
+        phone.gateway.publish(
+            privacy=PrivacyParameters(0, 16.0, 0.25), weights=encode_weights(2 * create_initial_weights())
+        )
+    phone.open_feed()
+    phone.run_for(100)
+    device.record_tap(tile)
+    tiles = device._feed.take_examples().tiles
+    outcomes = [tiles.sample_outcome("", index / 4) for index in range(4)]
+    expected = [TileOutcome.TAPPED, *3 * [TileOutcome.SHOWN]]
+    assert outcomes == (expected if change == "nothing" else 4 * [TileOutcome.ABSENT])
+
+
+def test_counter_reports_a_tap_on_a_tile_of_an_earlier_session():
+    phone = create_exact_phone()
+    (tile,) = phone.device.get_next_tiles(1)
+    phone.device.end_session()
+    phone.open_feed()
+    phone.device.record_tap(tile)
+    phone.device.end_session()
+    outcomes = [decode_counter(upload.payload)[0] for upload in list_uploads(phone)]
+    assert outcomes == [TileOutcome.SHOWN, TileOutcome.TAPPED]
+
+
+@pytest.mark.parametrize(("arms", "expected_codes"), [((), b"abcd"), ((ArmAssignment("test", "old"),), b"")])
+def test_session_in_which_counters_start_names_the_arms_that_it_had_throughout(arms, expected_codes):
+    phone = VirtualPhone()
+    phone.gateway.response_overrides["rules"] = FeedRules(digest=b"12345678", arms=arms)
+    phone.open_feed()
+    set_counters(phone, arm_codes=b"abcd")
+    phone.sync_again()
+    assert finish_counter(phone)[1].arm_codes == expected_codes

@@ -1,4 +1,4 @@
-"""Taps and sessions that a counter omits, because it describes one whole session."""
+"""Sessions that a version's row omits, because a counter describes one whole session."""
 
 import math
 from random import Random
@@ -8,7 +8,7 @@ import pytest
 from fixtures.scripted_gateway import VirtualPhone
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.budget import PrivacyLimits
-from splitrank.privacy.counters import TileOutcome, decode_counter
+from splitrank.privacy.counters import decode_counter
 from splitrank.protocol.rules import CounterRules, FeedRules
 from splitrank.protocol.versions import PrivacyParameters
 
@@ -31,15 +31,6 @@ def finish_counter(phone):
     phone.device.end_session()
     phone.run_for(100)
     return decode_counter(phone.observer.trained[-1][0].payload)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tile's session has already been reported")
-def test_tap_after_a_return_from_the_background_enters_the_tap_rate(phone):
-    (tile,) = phone.device.get_next_tiles(1)
-    first_outcome, _ = finish_counter(phone)
-    phone.open_feed()
-    phone.device.record_tap(tile)
-    assert TileOutcome.TAPPED in (first_outcome, finish_counter(phone)[0])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored weights count for the session")

@@ -94,6 +94,37 @@ test.each(["consent", "shopper"])("a session with a change of %s trains instead"
   expect((await listUploads()).map(({ kind }) => kind)).toEqual([DELTA_UPLOAD, COUNTER_UPLOAD]);
 });
 
+test.each<[string, SlateOptions, number]>([
+  ["nothing", {}, 2],
+  ["the weights", { model: { version: 2, resetVersion: 2 } }, 0],
+])("a tap on a tile of an earlier session, after a change of %s", async (_, options, expectedOutcome) => {
+  setCounters();
+  const { device } = await phone.restart(true, { getRandomValues: createTruthfulSource() });
+  device.startSession();
+  await runFor(2);
+  const [tile] = device.getNextTiles(1);
+  await device.endSession();
+  setCounters({}, options);
+  device.startSession();
+  await runFor(100);
+  device.recordTap(tile);
+  await device.endSession();
+  expect((await listUploads()).map(({ payload }) => payload[0])).toEqual([1, expectedOutcome]);
+});
+
+test.each([
+  [[], [1, 2, 3, 4]],
+  [[{ experiment: "test", arm: "old" }], []],
+])("a session in which counters start names the arms that it had throughout: %j", async (arms, expected) => {
+  phone.slate = createSlate({ rules: { ...FeedRules.defaultValue, digest: new Uint8Array(8), arms } });
+  phone.device.startSession();
+  await runFor(2);
+  setCounters();
+  await runFor(100);
+  await phone.device.endSession();
+  expect([...(await listUploads())[0].payload.subarray(6)]).toEqual(expected);
+});
+
 test("the outcome passes through randomized response over four values", async () => {
   setCounters();
   // The highest value fails the threshold, and selects the last of the uniform values.

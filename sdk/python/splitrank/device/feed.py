@@ -159,7 +159,7 @@ class Feed:
             pool = self._adopt_candidates().pool
             examples = self._examples
             examples.pool = pool
-            self._restart_examples(self.behaviour, SessionTiles())
+            self._restart_examples(self.behaviour, examples.tiles.create_successor())
             return examples
 
     def record_event(self, tile: Tile, kind: EventKind, dwell_ms: float = 0.0) -> None:

@@ -1,7 +1,7 @@
 /** The outcomes of a session's tiles, and the counter that reports one of them. See CounterRules in splitrank.proto. */
 
 import { BOOST, PIN, type SyncResponse } from "../protocol/messages.js";
-import { NO_BYTES, areBytesEqual, createView, hashText, joinBytes } from "../protocol/framing.js";
+import { areBytesEqual, createView, hashText, joinBytes } from "../protocol/framing.js";
 import type { Cache } from "./cache.js";
 import { isWithinPeriod } from "./candidates.js";
 
@@ -13,6 +13,8 @@ export const TILE_OUTCOME_COUNT = 4;
 /** Of tiles: the name of a surface, which is empty for the home feed, or a campaign's identifier. */
 type Source = string | number;
 type CountedTile = { outcome: number };
+/** The campaigns of a tile, and the tiles of the latest call that returned it. */
+type TileOrigin = [number[], { itemId: string }[]];
 
 /** Return the source of a counter for `uniformValue` in [0, 1). No argument depends on behaviour. */
 export function selectSource({ rules }: SyncResponse, serverTime: number, uniformValue: number): Source {
@@ -29,9 +31,20 @@ export class SessionTiles {
   // What all caches of the session share. `weightsId` is false without such weights.
   private armCodes?: Uint8Array[];
   private weightsId?: string | false;
+  private latestArms = "";
+  private readonly uncountedArms = new Set<string>(); // Of caches without counters, whose arms have no codes.
   private readonly tiles = new Map<string, CountedTile>(); // By identifier and surface. No identifier has a tab.
   private readonly tilesBySource = new Map<Source, CountedTile[]>();
   private readonly lastTaps = new Map<string, CountedTile>(); // By identifier.
+
+  /**
+   * `origins` also has the tiles of earlier sessions under `latestContext`, which an app still displays after
+   * a return from the background.
+   */
+  constructor(
+    public origins = new Map<string, TileOrigin>(),
+    public latestContext = "",
+  ) {}
 
   /** Pass every cache of the session. Which of them gave tiles depends on behaviour. */
   addCache({ cursor: { rules, isRerankingEnabled }, model, slate, blocks }: Cache): void {
@@ -40,17 +53,24 @@ export class SessionTiles {
       isRerankingEnabled &&
       !rules?.frozenModel &&
       [model?.weights, model?.featureSpace, model?.resetVersion].join(" ");
+    const context = `${weightsId}${rules?.counters?.armCodes}`;
+    if (context !== this.latestContext || this.origins.size > MAX_COUNTED_TILE_COUNT) this.origins.clear();
+    this.latestContext = context;
     this.weightsId = (this.weightsId ?? weightsId) === weightsId && weightsId;
-    this.armCodes = ARM_CODE_OFFSETS.map((offset) =>
-      (rules?.counters?.armCodes ?? NO_BYTES).subarray(offset, offset + 4),
-    ).filter((code) => this.armCodes?.some((each) => areBytesEqual(each, code)) ?? true);
+    this.latestArms = JSON.stringify(rules?.arms ?? []);
+    if (!rules?.counters) this.uncountedArms.add(this.latestArms);
+    else
+      this.armCodes = ARM_CODE_OFFSETS.map((offset) =>
+        rules.counters!.armCodes.subarray(offset, offset + 4),
+      ).filter((code) => this.armCodes?.some((each) => areBytesEqual(each, code)) ?? true);
   }
 
   /** The payload names only the weights and the arms that applied during the whole session. */
   encodeCounter(outcome: number, source: Source): Uint8Array {
     const isCampaign = typeof source === "number";
     const flags = Number(isCampaign) + (this.weightsId ? 2 : 0);
-    const payload = joinBytes([Uint8Array.of(outcome, flags, 0, 0, 0, 0), ...(this.armCodes ?? [])]);
+    const armCodes = [...this.uncountedArms].every((each) => each === this.latestArms) && this.armCodes;
+    const payload = joinBytes([Uint8Array.of(outcome, flags, 0, 0, 0, 0), ...(armCodes || [])]);
     createView(payload).setUint32(2, isCampaign ? source : hashText(source), true);
     return payload;
   }
@@ -58,16 +78,25 @@ export class SessionTiles {
   addTiles(tiles: { itemId: string }[], surface: string, ...campaignIds: number[]): void {
     for (const { itemId } of tiles) {
       const key = `${itemId}\t${surface}`;
+      const origin = this.origins.get(key);
+      if (origin) origin[1] = tiles;
       if (this.tiles.has(key) || this.tiles.size >= MAX_COUNTED_TILE_COUNT) continue;
       const counted = { outcome: SHOWN };
       this.tiles.set(key, counted);
+      this.origins.set(key, [campaignIds, tiles]);
       for (const source of [surface, ...campaignIds])
         if (!this.tilesBySource.get(source)?.push(counted)) this.tilesBySource.set(source, [counted]);
     }
   }
 
   recordTap(itemId: string, surface = ""): void {
-    const counted = this.tiles.get(`${itemId}\t${surface}`);
+    const key = `${itemId}\t${surface}`;
+    const [campaignIds, tiles] = this.origins.get(key) ?? [];
+    if (tiles && !this.tiles.has(key)) {
+      this.addTiles([{ itemId }], surface, ...campaignIds!);
+      this.addTiles(tiles, surface); // One tile would give this session a tap rate of 100%.
+    }
+    const counted = this.tiles.get(key);
     if (!counted) return;
     counted.outcome = Math.max(counted.outcome, TAPPED);
     this.lastTaps.set(itemId, counted);
