@@ -11,7 +11,7 @@ from splitrank.demo.scene import choose_groups
 from splitrank.errors import SplitRankError
 from splitrank.simulation.sampling import draw_zipf_index
 from splitrank.simulation.shop.inventory import create_inventory
-from splitrank.simulation.shop.shoppers import PreferenceModel, ShopperSession
+from splitrank.simulation.shop.shoppers import HeldOutSession, PreferenceModel, ShopperSession
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import BehaviourConfig, CatalogConfig
 
@@ -102,6 +102,16 @@ def test_intents_do_not_depend_on_the_displayed_tiles():
         assert first.intent == second.intent
         intents.add(first.intent)
     assert len(intents) > 3
+
+
+def test_held_out_reaction_to_an_item_does_not_depend_on_the_order_of_viewports():
+    model = PreferenceModel(CATALOG.inventory, BehaviourConfig(intent_shift_probability=0), seed=1)
+    model.coefficients = model.coefficients._replace(fatigue=0, complement=0)
+    model.calibration = MODEL.calibration
+    viewports = [model.get_popular_tiles(position, 4) for position in range(0, 40, 4)]
+    forward = list(map(HeldOutSession(model, 1, 0).view_tiles, viewports))
+    assert forward[::-1] == list(map(HeldOutSession(model, 1, 0).view_tiles, viewports[::-1]))
+    assert len({reaction.dwell_seconds for reactions in forward for reaction in reactions}) == 40
 
 
 def test_drift_and_demand_shift_change_their_fraction():

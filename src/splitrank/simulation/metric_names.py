@@ -45,14 +45,14 @@ METRIC_NAMES = (
     "feed_lift",
     "rerank_lift",  # Like `feed_lift`, but the other shopper sees the same slates in server order.
     # Quality of the final version divided by that of the first, for held-out users on slates from before the
-    # run. There are 1,600 users if a bound needs them, and otherwise 100, with an error of several percent.
+    # run. A bound gets 1,600 users, with an error of 0.01. Otherwise there are 100, with one of 0.04.
     "model_lift",
     "late_cohort_lift",  # Like `model_lift`, for users of the late cohort.
     # The greatest relative loss from a version to the next, on identical situations sampled from the held-out
     # sessions. Injected versions are left out.
     "version_regression",
     # (`model_lift` - 1), divided by the same in a second run without late uploads, offline devices and
-    # misbehaviour. That run takes place only if a bound needs it.
+    # misbehaviour. That run takes place only if a bound needs it, and each user then has four sessions.
     "control_gain_ratio",
     # Inserted items' share of delivered slates, divided by their share of the catalog at the time.
     "new_item_exposure_ratio",

@@ -18,7 +18,7 @@ from splitrank.simulation.fleet.catalog_view import CatalogGroundTruth
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.reaction import create_reaction_event
 from splitrank.simulation.fleet.snapshots import LibraryDownloader
-from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, ShopperSession
+from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, HeldOutSession
 
 FIRST_HELD_OUT_USER = 1 << 50
 _VIEWPORT_COUNT = 30
@@ -27,7 +27,7 @@ _MIN_SITUATION_STRIDE = 5
 
 
 def _scroll_session(
-    shopper: ShopperSession, manifest: Manifest, candidates: CandidateSet, catalog: CatalogGroundTruth
+    shopper: HeldOutSession, manifest: Manifest, candidates: CandidateSet, catalog: CatalogGroundTruth
 ) -> Iterator[tuple[float, History, RankedPool]]:
     """Yield each viewport's summed tap probability, and the history and the ranking after it."""
     pool, history = candidates.pool, History()
@@ -95,15 +95,15 @@ def evaluate_versions(
     models = list(map(decode_manifest_weights, manifests))
     session_qualities = statistics.late_cohort_qualities if is_late_cohort else statistics.session_qualities
     stride = min(max(_MIN_SITUATION_STRIDE, len(versions) // 10), _VIEWPORT_COUNT // 2)
-    gains = []
+    gains, has_situations = [], not is_late_cohort and session_index == 0
     for number, cache in caches.items():
         user_index, user_qualities = FIRST_HELD_OUT_USER + number, dict.fromkeys(session_versions, 0.0)
         candidates = build_candidate_set(cache, get_unix_time())
         for version in session_versions:
-            shopper = ShopperSession(
+            shopper = HeldOutSession(
                 context.preferences, user_index, session_index, is_late_cohort=is_late_cohort
             )
-            is_sampled = not is_late_cohort and version in (session_versions[0], session_versions[-1])
+            is_sampled = has_situations and version in (session_versions[0], session_versions[-1])
             viewports = _scroll_session(shopper, versions[version], candidates, context.catalog)
             for viewport_index, (quality, history, ranked) in enumerate(viewports):
                 session_qualities[version] = session_qualities.get(version, 0.0) + quality

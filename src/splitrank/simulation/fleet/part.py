@@ -180,6 +180,7 @@ class FleetPart:
         return [
             gain
             for is_late_cohort, caches in self._held_out_caches.items()
+            if not (is_late_cohort and session_index)
             for gain in evaluate_versions(
                 self._context,
                 caches,

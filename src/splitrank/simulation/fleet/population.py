@@ -1,6 +1,7 @@
 """The devices of one part, and the open-loop arrival of their sessions."""
 
 import asyncio
+import itertools
 import math
 from collections import deque
 from collections.abc import Callable
@@ -12,6 +13,7 @@ from splitrank.simulation.fleet.plan import compute_arrival_rate, compute_sync_i
 from splitrank.simulation.sampling import draw_bernoulli, draw_log_normal, draw_zipf_index
 
 _MAX_DRAW_COUNT = 50
+_MAX_OVERDUE_ARRIVAL_COUNT = 8  # In one iteration of the loop, so that an overloaded part still does I/O.
 _RESTORE_DELAY_SECONDS = 120.0
 _PAIR_GAP_SECONDS = 10.0
 _MAX_IDLE_LIBRARY_COUNT = 16  # Each takes a few megabytes.
@@ -96,20 +98,33 @@ class Population:
         seconds = draw_log_normal(context.rng, behaviour.session_median_sim_s, behaviour.session_sigma)
         return seconds / context.time_scale
 
-    def _schedule_arrival(self, previous_time: float) -> None:
+    def _schedule_arrival(self, arrival_time: float) -> None:
+        """Schedule the arrivals after `arrival_time` that are overdue, and one more, which continues.
+
+        A timer fires no sooner than the loop's next iteration. With one arrival in each, the lag would grow
+        without limit once an iteration took longer than the mean interval between arrivals.
+        """
+        context, rate = self._context, self.steady_rate * math.prod(self._rate_factors)
         if self._arrival_timer is not None:
             self._arrival_timer.cancel()
-        if rate := self.steady_rate * math.prod(self._rate_factors):
-            arrival_time = previous_time + self._context.rng.expovariate(rate)
-            if arrival_time < self._context.settings.end_time:
-                self._arrival_timer = self._context.call_at(arrival_time, self._handle_arrival, arrival_time)
+        for overdue_count in itertools.count() if rate else ():
+            arrival_time += context.rng.expovariate(rate)
+            if arrival_time >= context.settings.end_time:
+                return
+            if arrival_time >= get_unix_time() or overdue_count == _MAX_OVERDUE_ARRIVAL_COUNT:
+                self._arrival_timer = context.call_at(arrival_time, self._handle_arrival, arrival_time)
+                return
+            context.call_at(arrival_time, self._start_arrived_session, arrival_time)
 
     def _handle_arrival(self, arrival_time: float) -> None:
+        self._start_arrived_session(arrival_time)
+        self._schedule_arrival(arrival_time)
+
+    def _start_arrived_session(self, arrival_time: float) -> None:
         # A lagging part would otherwise end sessions at once. Each would then find a full client free, and
         # that cost would sustain the lag.
         duration = self._draw_duration()
         self._start_drawn_session(max(arrival_time + duration, get_unix_time() + duration / 2))
-        self._schedule_arrival(arrival_time)
 
     def _start_drawn_session(self, end_time: float, skipped_seconds: float | None = None) -> None:
         if installation := self.draw_idle_device():

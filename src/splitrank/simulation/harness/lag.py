@@ -9,6 +9,8 @@ _MAX_SHARE_OF_BOUND = 0.5
 _NEGLIGIBLE_LAG_MS = 10.0
 _MAX_SHARE_OF_METRIC = 0.1
 _COMPUTING_METRICS = ("rerank_p99_ms", "rerank_max_ms")  # They omit every wait for the simulator.
+_MAX_LEARNING_LAG_MS = 1000.0  # With more, sessions are lost, and so the uploads that the model learns from.
+_LIFT_METRICS = ("model_lift", "late_cohort_lift", "control_gain_ratio")
 
 
 def _convert_durations(values: dict[str, float], time_scale: float) -> dict[str, float]:
@@ -31,10 +33,10 @@ def get_effective_bounds(workload: Workload) -> dict[str, float]:
 
 
 def list_lagging_metrics(metrics: dict[str, float], time_scale: float) -> list[str]:
-    """Return the durations of which the lag may be a large part."""
+    """Return the durations of which the lag may be a large part, and the gains that it may have reduced."""
     lag_ms = metrics.get(_LAG_METRIC, 0.0)
     return [
         name
         for name, duration_ms in _convert_durations(metrics, time_scale).items()
         if lag_ms > max(_NEGLIGIBLE_LAG_MS, _MAX_SHARE_OF_METRIC * duration_ms)
-    ]
+    ] + [name for name in _LIFT_METRICS if name in metrics and lag_ms > _MAX_LEARNING_LAG_MS]

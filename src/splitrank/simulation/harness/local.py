@@ -40,6 +40,8 @@ from splitrank.simulation.workload import MisbehaviourConfig, Workload, Workload
 _START_MARGIN_SECONDS = 0.5
 _MEMORY_DIRECTORY = Path("/dev/shm")
 _LEARNING_METRICS = ("model_lift", "late_cohort_lift", "version_regression", "control_gain_ratio")
+# With one session a user, the ratio of two gains of 10% would have a standard error of 0.1 by itself.
+_GAIN_RATIO_SESSIONS_PER_USER = 4
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,6 +56,7 @@ class LocalOptions:
     imports_views: bool = False
     has_uniform_web_pages: bool = False  # In that log, a page lists any item of a category equally often.
     holdout_session_count: int | None = None
+    min_sessions_per_held_out_user: int = 1
     max_sessions_per_held_out_user: int = 1
     curve_point_count: int = 2
     calibration_session_count: int = CALIBRATION_SESSION_COUNT
@@ -119,7 +122,11 @@ class LocalSimulation:
         report_progress("Evaluating the models", 0.0)
         evaluated = [manifest for manifest in manifests if manifest.model.version <= final_version]
         results = await phases.collect_results(
-            parts, evaluated, self.options.curve_point_count, self.options.max_sessions_per_held_out_user
+            parts,
+            evaluated,
+            self.options.curve_point_count,
+            self.options.min_sessions_per_held_out_user,
+            self.options.max_sessions_per_held_out_user,
         )
         report = build_report(workload, settings, results, manifests, timeline.log, usage.result())
         report.not_exercised_reasons |= self.limitations
@@ -276,9 +283,11 @@ async def run_workload(
     workload: Workload, options: LocalOptions, report_progress: ProgressCallback
 ) -> Report:
     """Run `workload`, and its control too if a bound needs it."""
+    if has_control := any(bound[4:] == "control_gain_ratio" for bound in workload.bounds):
+        options = replace(options, min_sessions_per_held_out_user=_GAIN_RATIO_SESSIONS_PER_USER)
     async with open_simulation(workload, options, report_progress) as simulation:
         report = await simulation.run(report_progress)
-    if any(bound[4:] == "control_gain_ratio" for bound in workload.bounds):
+    if has_control:
         control_options = replace(options, directory=options.directory and options.directory / "control")
 
         def report_control(stage: str, fraction: float) -> None:
@@ -287,8 +296,9 @@ async def run_workload(
         async with open_simulation(
             create_control_workload(workload), control_options, report_control
         ) as control:
-            control_lift = (await control.run(report_control)).metrics.get("model_lift", 1.0)
-        report.details["control_model_lift"] = control_lift
+            control_report = await control.run(report_control)
+        control_lift = report.details["control_model_lift"] = control_report.metrics.get("model_lift", 1.0)
+        report.details["control_upload_count"] = sum(control_report.details["upload_counts"].values())
         if control_lift > 1 and "model_lift" in report.metrics:
             report.metrics["control_gain_ratio"] = (report.metrics["model_lift"] - 1) / (control_lift - 1)
         else:

@@ -19,7 +19,7 @@ from splitrank.simulation.harness.workers import Worker, get_worker_type
 from splitrank.simulation.workload import Workload
 
 _MODEL_METRICS = ("model_lift", "late_cohort_lift", "version_regression", "control_gain_ratio")
-# The standard error of a lift is about 0.2 / sqrt(session count).
+# The standard error of a lift is about 0.4 / sqrt(session count).
 _BOUNDED_SESSION_COUNT = 1600
 _REPORTED_SESSION_COUNT = 100
 _MIN_GAIN_Z_SCORE = 2.5
@@ -84,7 +84,11 @@ async def fetch_lineage(plan: FleetPlan) -> list[Manifest]:
 
 
 async def collect_results(
-    parts: Parts, manifests: Sequence[Manifest], curve_point_count: int = 2, max_sessions_per_user: int = 1
+    parts: Parts,
+    manifests: Sequence[Manifest],
+    curve_point_count: int = 2,
+    min_sessions_per_user: int = 1,
+    max_sessions_per_user: int = 1,
 ) -> list[PartResult]:
     """Evaluate `manifests` on held-out users, `curve_point_count` of them on whole sessions.
 
@@ -93,9 +97,11 @@ async def collect_results(
     positions = np.unique(np.linspace(0, len(manifests) - 1, curve_point_count).round().astype(int))
     session_versions = [manifests[position].model.version for position in positions]
     gains = np.zeros(0)
-    for index in range(max_sessions_per_user):
+    for index in range(max(min_sessions_per_user, max_sessions_per_user)):
         calls = (part.call(FleetPart.evaluate_models, manifests, session_versions, index) for part in parts)
         gains = np.concatenate([gains, *await asyncio.gather(*calls)])
-        if abs(gains.sum()) >= _MIN_GAIN_Z_SCORE * np.linalg.norm(gains):
+        if index + 1 >= min_sessions_per_user and abs(gains.sum()) >= _MIN_GAIN_Z_SCORE * np.linalg.norm(
+            gains
+        ):
             break
     return [await part.call(FleetPart.get_result) for part in parts]

@@ -23,14 +23,15 @@ from splitrank.simulation.harness.lag import LAG_BOUND, get_effective_bounds
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT
 from splitrank.simulation.workload import Workload, WorkloadError
 
-# Simulator CPU seconds for each operation, and the load at which a process still keeps its schedule.
+# Simulator CPU seconds for each operation with warm caches. A process that interleaves thousands of devices
+# takes 2 to 3 times as long, which the target loads allow for. See journal/bug-simulator-lag.md.
 _SYNC_COST = 0.001
 _SESSION_COST = 0.005
 _RECONNECTION_COST = 0.002
 _VIEWPORT_COST = 0.002
 _INSTALL_COST = 0.03  # Twice the mean for a full library, because each delays the whole process.
-_TARGET_LOAD = 0.4
-_TIMED_TARGET_LOAD = 0.2  # With a bound on the lag. See journal/deterministic-simulation.md.
+_TARGET_LOAD = 0.2
+_TIMED_TARGET_LOAD = 0.06  # With a bound on the lag, as an action waits behind steps of up to 30 ms.
 _MAX_TIMED_LOAD_PER_CORE = 2  # A faster core may halve the costs above.
 _MAX_CONNECTIONS_PER_PROCESS = 12_000
 _SAMPLE_INTERVAL_SECONDS = 1.0

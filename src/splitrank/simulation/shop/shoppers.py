@@ -236,6 +236,9 @@ class ShopperSession:
         indexes = np.asarray(item_indexes, int)
         return self.react_to_tiles(indexes, self.compute_utilities(indexes), bias, median_utility)
 
+    def _get_reaction_rng(self, item_index: int) -> Random:
+        return self._reaction_rng
+
     def react_to_tiles(
         self,
         item_indexes: NDArray[np.integer],
@@ -243,9 +246,9 @@ class ShopperSession:
         bias: float,
         median_utility: float,
     ) -> list[Reaction]:
-        model, rng = self._model, self._reaction_rng
-        reactions = []
-        for category, utility, attention in zip(
+        model, reactions = self._model, []
+        for rng, category, utility, attention in zip(
+            map(self._get_reaction_rng, item_indexes.tolist()),
             model.inventory.categories[item_indexes].tolist(),
             utilities.tolist(),
             model.attention.tolist(),
@@ -271,3 +274,18 @@ class ShopperSession:
             if self._intent_rng.random() < model.behaviour.intent_shift_probability:
                 self.intent = self._draw_intent()
         return reactions
+
+
+class HeldOutSession(ShopperSession):
+    """A visit that is shown each item at most once, and whose reaction draws follow the item, not its index.
+
+    The distribution is unchanged. But two models that order the same items differently then get similar
+    reactions, so their sessions diverge less, and a lift needs about a third fewer of them.
+    """
+
+    @cached_property
+    def _reaction_seed(self) -> int:
+        return self._reaction_rng.getrandbits(64) << 32
+
+    def _get_reaction_rng(self, item_index: int) -> Random:
+        return Random(self._reaction_seed + item_index)
