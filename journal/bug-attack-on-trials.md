@@ -24,3 +24,7 @@ and its 0.005 remains the stated limit.
 
 **Why no vote can exclude it.** A vote on hits alone would refuse these weights. But an honest gain changes the hits of a net 1.4% to 4% of the devices, which 5% of
 attackers can forge, so such a trial could accept nothing. `gaussian` has [a weakness of its own](bug-gaussian-hostile-devices.md).
+
+**An attempt to refute this** found that it holds for today's reports, but not for all. More rounds do not help, because the attackers' 0.05 does not shrink with the count. Longer reports do:
+[with ten sessions in one](validated-weights.md#what-a-comparison-measures), the net vote on hits was 0.22 instead of 0.03. That needs a fixed candidate for ten sessions of most devices, a tally on each, and a new kind of
+upload, while half of REES46's reports have no list at all. It was not built, and the expected failure is back in `tests/open_bugs/test_hostile_devices.py`.

@@ -24,3 +24,11 @@ The mirrored attack sends the missing part of the opposite distribution.
 | | Mirrored | -4.8 | -4.8 | -5.0 | -4.8 |
 
 The last estimator resists only while the mean is unusually long, as it is in the test. It would also drop uploads whose receipts read `counted`.
+
+**An attempt to refute this** confirmed the bound for single uploads, and the expected failure is back in `tests/open_bugs/test_hostile_devices.py`.
+
+- A lower limit on the norm refuses honest payloads first, and the mirrored attack has their distribution.
+- Compressing the noised delta on the device is post-processing, which cannot increase the distance.
+- The bound omits that a device uploads repeatedly. With `k` uploads it falls to 0.184 / sqrt(`k`), so a mean of 0.031 needs 35 of each device, or 18 days, in which the mean must not change.
+  The server would keep a sum for each device, which privacy forbids.
+- Only refusing the mechanism removes the attack. Nodes with that documented setting would then not start, and attackers [can stop improvement](colluding-devices.md) under `codebook` too.

@@ -1,23 +1,49 @@
-# `late-deltas.toml` passed one run of two
+# Late uploads seemed to cost half of the gain
 
-- **Found by** a run of that workload.
-- **Symptom.** One run had a lift of 1.008, against 1.047 in its control, and missed `min_control_gain_ratio`.
-- **Cause.** Most likely the gate, and not the late uploads. It serves whichever version a noisy set of views last preferred, so two equal trainings differ by
-  more than the bound allows.
-- **Fix.** None. The workload, its bounds and its seeds are unchanged, and it can still fail.
-- **Failed attempts.** [A second test of the weights](bug-related-weight-blocks-training.md) did not narrow the spread. The workload itself, in virtual time on one
-  core, was stopped unfinished after 20 minutes, so the evidence is from the offline replay below. That replay's late users have no other interests.
-- **Why the gate cannot be made steadier on views.** A step that gains in taps and not on the views looks the same to the gate as one that loses in taps and not on the
-  views. It is served only if it arrives together with a gain on the views, so the order of the noise decides. Serving every such step would give attackers all weights
-  that the views barely observe. Votes could tell them apart, but a round lasts a day and the workload 50 simulated minutes.
-- **Later.** [The dependence on the order was removed for the biases, and trials now decide what views leave open](withheld-gains.md#with-views). That also found a larger cause: the weights of skips.
+- **Found by** `late-deltas.toml`, which passed one run of two, and by an independent workload with late and drifting uploads, which kept 56% of its control's gain while the simulator lagged by 5 s.
+- **Not the update rule.** Offline, late uploads cost nothing on average: 15.5% of taps against 14.9% without the gate, and 10.0% against 9.1% with it.
+- **Causes.** The ratio divides two noisy gains, and three things made that noise large.
+  1. **The gate** kept the weights of skips at version 1 until the first trial, a day later. They are half of the gain, and its steadier half.
+  2. **The measure.** A lift's standard error was 0.48 / sqrt(sessions), not the assumed 0.2. That is 1.2 points for 1,600 sessions, on a gain of 5.
+  3. **The lag.** [A lagging simulator lost sessions](bug-simulator-lag.md), and so uploads. Late uploads add to its load.
+- **Fix.** Before a trial, and once views show a gain over version 1, a weight of skips follows training downward by up to 0.25. A held-out shopper's reactions are drawn by item, which lowers the 0.48 to 0.40.
+  With a bound on the ratio, each held-out user has four sessions.
+- **Cost.** Attackers can move those nine weights within that limit, as measured below. A run with that bound evaluates about twice as long. The audit of 0.5.0 does not know the rule, and reports such a version as a mismatch.
+- **Tests.** `test_learned_weight_of_skips_is_served_before_the_first_trial`, the two after it, and `test_audit_repeats_the_lowering_of_a_weight_of_skips`.
 
-`python -m benchmarks.learning.gate_losses --seed N --late --repetitions 3 --versions 30 --users 150` gave these gains in taps, on two new seeds. Standard errors are
-2.3 to 4.1 points.
+## Gains
 
-| Uploads | Without the gate, seed 105 | Seed 106 | Mean | Served, seed 105 | Seed 106 | Mean |
-|---|---|---|--:|---|---|--:|
-| Punctual | 13.9, 12.2, 12.4 | 15.9, 18.7, 16.2 | 14.9 | 10.1, 11.0, 7.3 | 11.4, 10.1, 4.7 | 9.1 |
-| 30% three versions late | 10.9, 13.4, 13.4 | 18.2, 18.6, 18.3 | 15.5 | 7.5, 11.8, 10.8 | 7.6, 10.1, 12.4 | 10.0 |
+These are gains in taps after 30 versions of 1,350 projected uploads, on that workload's shop. A throwaway compiled copy of the ranker and the shoppers played 7,000 sessions, with an error of 0.5 points.
+Runs alternate between punctual uploads and 30% three versions late, whose users have no other interests.
 
-Late uploads cost nothing on average. Two punctual runs on one seed have a ratio of 0.41, where the workload demands 0.8.
+| Rule | Seed 1 | Seed 2 | Ratios of late to punctual |
+|---|---|---|---|
+| 0.5.0 | 4.4, 5.1, 5.5, 2.1, 4.1 | 4.6, 5.4, 6.7, 5.4, 6.3 | 1.16, 0.38, 1.17, 0.81 |
+| **Skips by up to 0.25** | 9.7, 10.6, 11.4, 8.0, 10.5 | 7.3, 8.6, 10.4, 8.6, 8.6 | 1.09, **0.70**, 1.18, 0.83 |
+| That, and half and quarter steps as further proposals | 9.9, 10.8, 11.4, 8.2, 10.9 | | |
+| That, on a moving average of the training weights | 9.3, 9.9, 10.7, 9.1, 8.7 | | |
+| Skips without a limit | 10.0, 10.5, 12.2, 9.4 | | |
+| No gate | 3.9, 7.7, 11.2, 5.8 | | |
+
+The gain doubles, and the spread between runs stays about 1.2 points. That rest is the privacy noise of 40,000 uploads, which the gate reduces but does not remove. **So a single pair of runs can still miss a ratio of 0.8.**
+
+## Attacks
+
+Only KuaiRand has skips. Here the attackers also set the training weights of skips to the worst values, which 5% of the devices could not do so quickly. Figures are changes of AUC on validation sessions, for two seeds of noise and 40 versions.
+
+| Attack on the other weights | Final gain: 0.5.0; now | Worst against version 1, under both rules | Greatest drop: 0.5.0; now |
+|---|---|--:|---|
+| None | 0.049, 0.047; 0.047, 0.044 | 0 | 0.0017; 0.0017 |
+| Inverted, or steepest | 0; 0 | 0 | 0; 0 |
+| Adapting after a good model, first seed | 0.036; 0.033 | 0 | 0.0020; 0.0048 |
+| Adapting from the start | -0.008, 0; the same | **-0.0086**, 0 | 0.0086; 0.0086 |
+
+No run ended further below version 1, because attacked weights never showed the required gain. The last row is a loss of the earlier rules. For the simulated shoppers, lowering any one kind of these weights by 0.375 gained 0.2% to 2.9%.
+Raising all to their bounds lost 1.8%, and lowering all by 5 lost 4.5%, which is why the rule has one direction and a limit.
+
+## Rejected
+
+- **An earlier first trial.** Attackers vote at once, and honest devices over a day.
+- **Other starting weights.** That would fit version 1 to the simulator's hidden preferences.
+- **Invented skips in the views.** They would carry no information, so the set would always prefer weaker weights.
+- **Serving every step that views find harmless.** That gives attackers all weights that views barely observe.

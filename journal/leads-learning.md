@@ -19,8 +19,18 @@ and passed its audit.
 
 **Folds that stall after `import-views`.** An independent model-run test saw none for four minutes. It reproduced with three nodes and nine busy processes on
 three cores. Each node was building the new set's validator, which needs seconds of CPU, and steadily got 3% of a core. So it is a delay and no livelock: all 768
-uploads were counted once the busy processes had ended. It was left, because versions are at least five minutes apart by default, and an alert fires after an hour.
+uploads were counted once the busy processes had ended. [It was fixed later](bug-fold-waits-for-validator.md).
 
 **Three order files** of an independent model-run test were left as they are. A negative row with the status `cancelled` is a cancellation unless its event says
 `refund`. A credit note that equals its buyer's cancelled order is taken for that cancellation. A `parent_id` of `1` does not name the order `0001`, and the report
 says that it ignored that row.
+
+**The leads of the test of 0.5.0** that [the fix of the counters](bug-counter-describes-session-end.md) left:
+
+| Lead | Result |
+|---|---|
+| A re-encoding changes an operator's served weights, also with training off | True by reading. It resets the six weights of similarity, which were fitted to the old vectors. The manual's sentence was wrong, and now names it |
+| Taps after a return from the background | [Fixed](bug-counters-omit-returning-shoppers.md) |
+| Counters through partitions, `store recover` and `store resume` | Not run separately. [The independent check](independent-check.md) enables counters under all of its faults, and compares the totals |
+| The retention of 100 days | `test_retention_keeps_the_latest_days_whatever_a_clock_said` covers it |
+| Kotlin and Swift | Not run. They use the TypeScript core, and have no code for counters |

@@ -108,6 +108,9 @@ So `m` tokens shift a row with `n` daily counters that reached it by at most abo
 An attacker sends only counters, all about one row. Deriving the draw from the device's identifier and a daily seed would let the server refuse 95% of those, or more. It was not built: a device's sessions would be sampled together,
 and the aggregator would need each device's list of sources as it was when the counter was made.
 
+A second look found no cheaper fix. Apps of 0.5.0 draw freely, and an attacker can pose as one, so a verified draw helps only once their counters are refused. A quota of one counter a day
+would divide the shift by just 4, and would refuse honest second sessions. `test_tokens_cannot_exceed_the_counter_fraction_for_one_campaign` is the expected failure.
+
 ## Earlier releases
 
 - **Servers.** A node of 0.4.0 would seal a counter as nothing, and cannot read a tally or a seal with another field. So that field is omitted while it is empty, and aggregators refuse counters until the first `metrics set`, which needs every node upgraded.

@@ -43,3 +43,5 @@ cannot observe. So the missing part is mainly the weights of skips, which only a
 With four daily rounds, `python -m benchmarks.learning.feed_taps --views --rounds 4 --users 300` ends with a gain of 16.8% instead of 14.2%. That is one seed, with a standard error of 2 points.
 
 A shorter first round would serve the skips earlier. It was not tried, because each round gives attackers another trial.
+
+Later, [the weights of skips got a bounded rule of their own](bug-late-deltas-workload.md).

@@ -7,6 +7,7 @@ import numpy as np
 
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.arithmetic import move_to_feature_space
+from benchmarks.independent_check.history import COUNTER_FRACTION
 
 
 def _round_weights(encoded):
@@ -29,12 +30,24 @@ def _count_reports(manifests, manifest):
     return sum(tally[2] for tally in tallies), sum(tally[3] for tally in tallies)
 
 
+def _get_voter_limit(manifests, manifest):
+    """Aggregators refuse counters until the fraction is set, so an ancestor with one proves the setting."""
+    while manifest := manifests.get(manifest.parent_version):
+        if any(tally[5] for tally in manifest.tallies):
+            return 1 - COUNTER_FRACTION
+        if manifest.kind == "restore":
+            break
+    return 1.0
+
+
 def _is_acceptance_justified(manifests, manifest):
     parent, validation = manifests[manifest.parent_version].model, manifest.training_state.validation
     weights = np.frombuffer(manifest.model.weights, "<f4")
     if validation.accepted_by == "comparisons":
         report_count, win_count = _count_reports(manifests, manifest)
-        has_lead = 2 * win_count - 1.06 * report_count > max(3 * math.sqrt(report_count), 0.03 * report_count)
+        forged_count = 0.06 * report_count / _get_voter_limit(manifests, manifest)
+        min_lead = max(forged_count + 3 * math.sqrt(report_count), 0.09 * report_count)
+        has_lead = 2 * win_count - report_count > min_lead
         return has_lead and np.array_equal(weights, np.frombuffer(parent.candidate_weights, "<f2"))
     is_trained = weights == _round_weights(manifest.training_state.weights)
     is_kept = weights == np.frombuffer(parent.weights, "<f4")  # The set cannot observe every weight.

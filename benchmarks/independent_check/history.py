@@ -8,6 +8,7 @@ DAY_SECONDS = 86400 / TIME_SCALE  # The staleness limit and the budget's window,
 MAX_UPLOADS_PER_VERSION = 4
 REGIONS = ("", "US", "DE", "FR")
 SURFACE = "similar"  # The one that has counters.
+COUNTER_FRACTION = 0.2  # Once set, it never changes.
 NEW_DEVICE_PREFIX = "new-device-"
 # Every import has these items, and only probes.py changes them. The first is never out of stock.
 PROBE_ITEM_IDS = [f"probe-{index}" for index in range(9)]

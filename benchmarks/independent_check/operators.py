@@ -17,7 +17,14 @@ import aiohttp
 import psutil
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.history import PROBE_ITEM_IDS, SURFACE, CatalogWrite, Erasure, SettingsWrite
+from benchmarks.independent_check.history import (
+    COUNTER_FRACTION,
+    PROBE_ITEM_IDS,
+    SURFACE,
+    CatalogWrite,
+    Erasure,
+    SettingsWrite,
+)
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
 from benchmarks.independent_check.store_search import search_store
 from benchmarks.independent_check.transports import TIMEOUT_SECONDS
@@ -189,7 +196,7 @@ class Operators:
 
     async def enable_counters(self):
         while not await self.call_api(
-            "PATCH", "/v1/metrics/settings", {"fraction": 0.2, "surfaces": [SURFACE]}
+            "PATCH", "/v1/metrics/settings", {"fraction": COUNTER_FRACTION, "surfaces": [SURFACE]}
         ):
             await asyncio.sleep(1)
         self._recorder.sends_counters = True

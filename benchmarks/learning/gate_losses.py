@@ -95,8 +95,8 @@ def main():
         versions = train_versions(federation, sample, arguments.versions * [1000], is_late * _LATE_COHORTS)
         models = {
             "ungated": versions[-1],
-            "release_0_4": serve_weights(versions, validator, Release.V0_4),
-            "served": serve_weights(versions, validator, Release.V0_5),
+            "release_0_5": serve_weights(versions, validator, Release.V0_5),
+            "served": serve_weights(versions, validator, Release.V0_5_1),
         }
         gains = {
             name: (count_taps(weights.tobytes()) - initial_taps) / initial_taps.mean()

@@ -260,3 +260,13 @@ async def test_retention_keeps_the_latest_days_whatever_a_clock_said(start_harne
     assert retained_days[2] == [30_000, 30_001, 90_000]
     assert retained_days[-1] == [30_002, 30_003, 30_004]
     assert (await read_counts(harness))["", "", "", 0, 1] == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server cannot verify a counter's draw")
+async def test_tokens_cannot_exceed_the_counter_fraction_for_one_campaign(start_harness):
+    harness = await start_harness()
+    await enable_counters(harness)
+    for index in 4 * list(range(5)):
+        await harness.submit(create_counter(2, campaign="sale", device_id=bytes([index]) * 16))
+    await harness.publish()
+    assert (await read_counts(harness))["", "sale", "", 0, 2] < 10

@@ -1,5 +1,6 @@
 """Which weights the gate serves: its rules alone, and then on a store with an aggregator."""
 
+import asyncio
 from copy import copy
 from functools import cache
 
@@ -19,10 +20,11 @@ from fixtures.aggregation import (
 )
 from fixtures.seeds import get_seed_count, list_seeds
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_validation_set
+from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.encoding import encode_versioned
-from splitrank.aggregation.version_records import VersionError
+from splitrank.aggregation.version_records import VersionError, read_latest_record
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.held_out import build_validation_set, hold_out_sequences
 from splitrank.catalog.segments import assign_revision
@@ -44,8 +46,9 @@ from splitrank.versions.audit import audit_version
 from splitrank.versions.gate import Release, advance_gate, open_gate
 from splitrank.versions.gated_manifests import apply_fold, decode_training_weights
 from splitrank.versions.manifests import get_manifest_key, require_manifest
+from splitrank.versions.publisher import run_publisher
 from splitrank.versions.releases import publish_feature_space, roll_back
-from splitrank.versions.validation_records import save_validation_set
+from splitrank.versions.validation_records import load_validator, save_validation_set
 from splitrank.versions.validation_set import Gain, Validator
 
 FIRST_WEIGHTS = create_starting_weights()
@@ -144,9 +147,6 @@ def test_equal_training_weights_are_served_equally(sequence_count):
         assert np.array_equal(finish_round(gate, final_weights, validator, 1000, 600).weights, final_weights)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="views cannot tell this from an attack, so only a trial can"
-)
 def test_learned_weight_of_skips_is_served_before_the_first_trial():
     validator, gate = create_validator(), open_gate(1, FIRST_WEIGHTS)
     training_weights = FIRST_WEIGHTS + NEXT_ITEM_DELTA
@@ -154,6 +154,40 @@ def test_learned_weight_of_skips_is_served_before_the_first_trial():
     for version in range(2, 12):
         gate = advance_gate(gate, version, training_weights, (), validator, ends_round=False)
     assert gate.weights[SKIP_INDEX] < FIRST_WEIGHTS[SKIP_INDEX]
+
+
+@given(st.integers(0, 2**32), st.sampled_from([0.05, 0.3, 10]))
+@settings(max_examples=get_seed_count(5))
+def test_attackers_only_lower_the_weights_of_skips_and_by_at_most_a_quarter(seed, scale):
+    validator, generator, gate = create_validator(), np.random.default_rng(seed), open_gate(1, FIRST_WEIGHTS)
+    is_skip = np.isin(np.arange(WEIGHT_COUNT), range(26, 35))
+    for version in range(2, 10):
+        attack = np.float32(generator.normal(0, scale, WEIGHT_COUNT)) * ~validator.is_observed
+        parent = gate
+        gate = advance_gate(
+            gate, version, FIRST_WEIGHTS + NEXT_ITEM_DELTA + attack, (), validator, ends_round=False
+        )
+        assert (gate.weights <= parent.weights)[~validator.is_observed].all()
+        assert (gate.weights >= FIRST_WEIGHTS - is_skip / 4).all()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "factor", "candidate", "release"),
+    [
+        ((), 0, None, Release.V0_5_1),
+        (("orders", 5000), 1, None, Release.V0_5_1),
+        (("views", 500), 1, None, Release.V0_5_1),
+        ((), 1, 2 * FIRST_WEIGHTS, Release.V0_5_1),
+        ((), 1, None, Release.V0_5),
+    ],
+    ids=["no gain", "orders", "few views", "trial", "earlier release"],
+)
+def test_weights_of_skips_need_a_gain_on_many_views_and_no_trial(arguments, factor, candidate, release):
+    gate, weights = open_gate(1, FIRST_WEIGHTS)._replace(candidate=candidate), FIRST_WEIGHTS.copy()
+    weights[SKIP_INDEX] -= 1
+    weights += factor * NEXT_ITEM_DELTA
+    gate = advance_gate(gate, 2, weights, (), create_validator(*arguments), ends_round=False, release=release)
+    assert gate.weights[SKIP_INDEX] == FIRST_WEIGHTS[SKIP_INDEX]
 
 
 def test_version_that_accepts_only_the_biases_records_their_gain():
@@ -221,6 +255,32 @@ def test_orders_keep_deciding_in_a_fleet_that_sends_no_votes():
     assert gate.validation.accepted_by == "orders"
 
 
+@pytest.mark.parametrize(
+    ("report_count", "voting_app_share", "voter_limit", "is_accepted"),
+    [
+        (10, 0.4, 1.0, True),
+        (10, 0.4, 0.6, True),
+        (10, 0.8, 0.6, False),
+        (10, 1.0, 0.3, False),
+        (0, 1.0, 0.0, False),
+    ],
+)
+def test_only_old_apps_let_orders_decide_beside_a_trial(
+    report_count, voting_app_share, voter_limit, is_accepted
+):
+    gate = advance_gate(
+        finish_round(open_gate(1, FIRST_WEIGHTS), 2 * FIRST_WEIGHTS),
+        3,
+        FIRST_WEIGHTS + NEXT_ITEM_DELTA,
+        [BaseTally(2, 0, report_count, 0)],
+        create_validator("orders", 5000),
+        ends_round=True,
+        voter_share=voting_app_share * voter_limit,
+        voter_limit=voter_limit,
+    )
+    assert (gate.validation.accepted_by == "orders") == is_accepted
+
+
 async def fold_uploads(harness, base_version, delta, **options):
     await harness.submit_all(create_directed_uploads(base_version, delta, 300, **options))
     return await harness.publish()
@@ -264,6 +324,48 @@ async def test_held_out_views_decide_through_a_rollback_and_a_new_feature_space(
         await save_validation_set(stores.control, None, FEATURE_SPACE, 1)
     with pytest.raises(VersionError, match="later validation sets"):
         await audit_version(stores, 2)
+
+
+async def test_audit_repeats_the_lowering_of_a_weight_of_skips(start_harness):
+    harness = await start_harness()
+    await save_validation_set(harness.stores.control, create_validation_set(), FEATURE_SPACE, 1)
+    await fold_uploads(harness, 1, NEXT_ITEM_DELTA)
+    for version in (2, 3):
+        latest = await fold_uploads(harness, version, -np.eye(WEIGHT_COUNT)[SKIP_INDEX])
+    assert decode_manifest_weights(latest)[SKIP_INDEX] == FIRST_WEIGHTS[SKIP_INDEX] - 1 / 4
+    await audit_versions(harness, latest)
+
+
+async def test_folds_continue_while_the_validator_of_a_new_set_is_built(start_harness, monkeypatch):
+    is_built = asyncio.Event()
+
+    async def load_slowly(*arguments):
+        await is_built.wait()
+        return await load_validator(*arguments)
+
+    async def fold_by_publisher():
+        await harness.submit(create_upload())
+        return await require_manifest(store, (await read_latest_record(store)).version)
+
+    async def has_fold():
+        return (await fold_by_publisher()).model.version > 2
+
+    async def read_validated():
+        return (latest := await fold_by_publisher()).training.validation.accepted_by and latest
+
+    monkeypatch.setattr("splitrank.versions.validation_records._LOAD_TIMEOUT_SECONDS", 0.01)
+    for module in ("validation_records", "folding"):
+        monkeypatch.setattr(f"splitrank.versions.{module}.load_validator", load_slowly)
+    harness = await start_harness(min_publish_interval_seconds=0.1, buffer_size=1)
+    store = harness.stores.control
+    await fold_uploads(harness, 1, NEXT_ITEM_DELTA)
+    await harness.submit_all(create_directed_uploads(2, NEXT_ITEM_DELTA, 300))
+    await save_validation_set(store, create_validation_set(), FEATURE_SPACE, 1)
+    harness.start_task(run_publisher(harness.config, harness.stores))
+    await wait_until(has_fold)
+    assert (await fold_by_publisher()).model.weights == FIRST_WEIGHTS.tobytes()
+    is_built.set()
+    await audit_versions(harness, await wait_until(read_validated))
 
 
 async def test_restore_keeps_both_sets_of_weights_and_the_validation_set(start_harness, tmp_path):

@@ -98,7 +98,7 @@ async def _check_gate(
     expected = replace(expected, model=model, tallies=manifest.tallies)
     if kind in (VersionKind.FOLD, VersionKind.RESTORE):
         ends_round = validation.round_version == manifest.model.version
-        voter_share = 1.0
+        voter_share = voter_limit = 1.0
         if ends_round and release > Release.V0_3:
             voter_limit = await read_applied_limit(store, manifest.model.version)
             voter_share = await read_voter_share(store, parent, manifest, voter_limit)
@@ -110,6 +110,7 @@ async def _check_gate(
             validator,
             ends_round=ends_round,
             voter_share=voter_share,
+            voter_limit=voter_limit,
             release=release,
         )
         if expected.model.reference_weights and manifest.model.cohort_seed != parent.model.cohort_seed:

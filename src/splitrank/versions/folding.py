@@ -6,7 +6,7 @@ and decodes the batches that no seal covers. An unavailable shard keeps its `log
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -39,6 +39,8 @@ from splitrank.versions.voter_share import read_voter_share
 _MIN_CLEARING_REPORT_COUNT = 100  # An alert takes at least 76.
 _MAX_CLEARING_EVIDENCE = 0.25  # Of the alert threshold, for reports that have left the window.
 
+ValidatorLoader = Callable[[Store, str], Awaitable[Validator | None]]
+
 logger = logging.getLogger(__name__)
 
 
@@ -61,14 +63,14 @@ async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, record
 
 
 async def _read_validator(
-    store: Store, head: ValidationHead, parent: Manifest
+    store: Store, head: ValidationHead, parent: Manifest, loader: ValidatorLoader
 ) -> tuple[Validator | None, bool]:
     """Return the validator for the successor of `parent`, and whether the gate may decide."""
     if parent.shape != DEFAULT_SHAPE or not head.set_name:
         return None, parent.shape == DEFAULT_SHAPE
     if head.feature_space != parent.model.feature_space:
         return None, False  # Catalog maintenance replaces the set.
-    validator = await load_validator(store, head.set_name)
+    validator = await loader(store, head.set_name)
     return validator, validator is not None
 
 
@@ -107,7 +109,11 @@ async def _find_unreadable_shards(stores: Stores, parent: Manifest, manifest: Ma
 
 
 async def fold_logs(
-    settings: AggregationConfig, stores: Stores, parent: Version, heads: Sequence[Head | None]
+    settings: AggregationConfig,
+    stores: Stores,
+    parent: Version,
+    heads: Sequence[Head | None],
+    loader: ValidatorLoader = load_validator,
 ) -> Draft:
     """Return the version that covers each readable log up to its head. A restore validates nothing."""
     records = RecordCache(stores.control)
@@ -148,7 +154,7 @@ async def fold_logs(
             heads[shard] = (head := heads[shard]) and replace(
                 head, sequence=sequence, upload_count=upload_count
             )
-        return await fold_logs(settings, stores, parent, heads)
+        return await fold_logs(settings, stores, parent, heads, loader)
     validation_head, conditions = await read_head_and_condition(stores.control)
     conditions[CONTROLS_KEY] = await stores.control.get_value(CONTROLS_KEY)
     is_paused = not (await read_controls(stores.control)).is_training_enabled
@@ -156,7 +162,7 @@ async def fold_logs(
     validator, can_decide = (
         (None, False)
         if is_restore
-        else await _read_validator(stores.control, validation_head, parent.manifest)
+        else await _read_validator(stores.control, validation_head, parent.manifest, loader)
     )
     round_start = await records.require_record(parent.manifest.training.validation.round_version)
     round_seconds = parent.record.cluster_time - round_start.cluster_time
@@ -179,7 +185,7 @@ async def fold_logs(
         ends_round &= is_cleared
         if has_reports or ends_round:
             draft = draft._replace(encoded_alert=encode_alert(None if ends_round else stored_alert))
-    voter_share = 1.0
+    voter_share = voter_limit = 1.0
     if ends_round and ends_trial:
         voter_limit = await read_lowest_limit(
             stores.control, parent.manifest.training.validation.trial_version
@@ -196,6 +202,7 @@ async def fold_logs(
         None if is_paused else validator,  # A set that is imported during a pause changes no served weight.
         ends_round=ends_round,
         voter_share=voter_share,
+        voter_limit=voter_limit,
     )
     if manifest.model.reference_weights and manifest.model.cohort_seed and not is_restore:
         # Monitoring can last many rounds, and one cohort of a small fleet has too few devices for an alert.

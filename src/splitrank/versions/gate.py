@@ -10,6 +10,11 @@ that of the validated weights by a standard error. Their gain over those, and ov
 standard errors above -0.002. If views reject training weights that lower weight 42, those are tested again
 with that weight unchanged. The feature weights are tested first, and then the category biases by themselves.
 
+Views have no skips, so the weights of skips have their own rule while no trial runs. It needs a set of at
+least 1,000 sequences of views, on which the validated weights gain 0.002 over version 1 by 3 standard errors.
+A weight of skips that training has lowered by 3/32 from version 1 then follows it, in steps of at least 1/32,
+to at most 1/4 below version 1. It never rises. See journal/bug-late-deltas-workload.md.
+
 A round's cohort is the devices for which the first four bytes of the digest of `cohort_seed || device_id`, as
 a little-endian integer, are below comparison_fraction * 2^32. A trial's candidate is halfway between the
 validated and the training weights, but has the category biases of the latter. After a win by 0.09 more than
@@ -29,8 +34,9 @@ devices. If the candidate fails the two tests against -0.002, it keeps the valid
 set observes. If it still fails, or the set has just accepted weights, it keeps the validated biases too.
 Without such a set, the cohort is a quarter, a trial covers all weights, and the set no longer decides once a
 trial was accepted. If the set accepts weights during a trial, the candidate must also be no worse than those
-on it. During a trial, orders decide only at the end of a round without votes or with `s` below a half, and
-the gain must then be 3 standard errors.
+on it. During a trial, orders decide only at the end of a round without votes, or in which apps of 0.2.0 are
+over half of the cohort. The settings must then let half of the devices vote, and the gain must be 3 standard
+errors.
 
 A fold while training is paused cancels the trial, as do two rounds in which the set cannot be replaced. So
 does the end of a round in which a pause, an unavailable log, a full store or unready gateways refused uploads
@@ -72,6 +78,12 @@ _MIN_NET_VOTE = 0.09
 _MIN_VOTER_SHARE = 0.5  # Below it, a trial needs a greater net vote than most honest candidates get.
 _MIN_WHOLE_STEP_LEAD = 0.09  # As a share of the reports, beyond the lead that accepts a candidate.
 _IS_FEATURE = np.arange(WEIGHT_COUNT) < FEATURE_COUNT
+_IS_SKIP = np.isin(
+    np.arange(WEIGHT_COUNT), [index for name, index in FEATURE_INDEXES.items() if "skip" in name]
+)
+_MIN_SKIP_CHANGE = 3 / 32  # From version 1. The privacy noise causes smaller ones.
+_MAX_SKIP_CHANGE = 1 / 4  # On a real log, the worst such change cost at most a tenth of the gain.
+_MIN_SKIP_STEP = 1 / 32
 
 
 class Release(IntEnum):
@@ -80,6 +92,7 @@ class Release(IntEnum):
     V0_3 = 3
     V0_4 = 4
     V0_5 = 5
+    V0_5_1 = 6
 
 
 class Gate(NamedTuple):
@@ -130,6 +143,24 @@ def _limit_candidate(
     return next(harmless, np.where(validator.is_observed, weights, candidate))
 
 
+def _lower_skip_weights(
+    weights: Weights, training_weights: Weights, validator: Validator
+) -> tuple[Weights, Gain] | None:
+    """Return the weights and the gain over version 1 that permits them, or None if none changes.
+
+    Attackers may have chosen `training_weights`, so only the limits and that gain bound the loss.
+    """
+    first_weights = create_starting_weights()
+    proposal = np.maximum(training_weights, first_weights - _MAX_SKIP_CHANGE)
+    is_changed = (proposal <= first_weights - _MIN_SKIP_CHANGE) & (proposal <= weights - _MIN_SKIP_STEP)
+    if not (is_changed := is_changed & _IS_SKIP).any():
+        return None
+    gain = validator.measure_gain(weights, first_weights)
+    if gain.mean - _Z_SCORE * gain.standard_error <= _MAX_LOSS:
+        return None
+    return np.where(is_changed, proposal, weights), gain
+
+
 def _create_candidate(weights: Weights, training_weights: Weights) -> Weights:
     """Half a step wins more comparisons and risks less. The biases learn too slowly to overshoot."""
     candidate = training_weights.copy()
@@ -174,11 +205,13 @@ def advance_gate(
     *,
     ends_round: bool,
     voter_share: float = 1.0,
-    release: Release = Release.V0_5,
+    voter_limit: float = 1.0,
+    release: Release = Release.V0_5_1,
 ) -> Gate:
     """Return the gate of the fold `version`, which covers `tallies`.
 
-    `voter_share` is the share of the trial's cohorts that can vote.
+    `voter_share` is the share of the trial's cohorts that can vote, and `voter_limit` the share that the
+    settings let vote.
     """
     (weights, candidate, previous), training_weights = parent, round_weights(training_weights)
     reports = [
@@ -220,7 +253,9 @@ def advance_gate(
     if validator and validator.source == "orders" and parent.candidate is not None:
         # Attackers can raise the value of orders while the hit rate on taps falls. So orders only replace
         # missing votes, with one stricter test in a round. See journal/bug-old-apps-stop-improving.md.
-        lacks_votes = not validation.report_count or voter_share < _MIN_VOTER_SHARE
+        # Where the settings remove the votes, attackers could also abstain or pose as old apps.
+        has_old_apps = not validation.report_count or voter_share < _MIN_VOTER_SHARE * voter_limit
+        lacks_votes = has_old_apps and voter_limit >= _MIN_VOTER_SHARE
         validator = validator if ends_round and lacks_votes and release > Release.V0_3 else None
         min_z_score = _Z_SCORE
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
@@ -236,6 +271,17 @@ def advance_gate(
             if accepted is not None:
                 weights, has_set_accepted = accepted, True
                 validation = replace(validation, validated_version=version, accepted_by=validator.source)
+
+    can_lower_skips = release >= Release.V0_5_1 and candidate is None and validator and validator.is_decisive
+    if (
+        validator
+        and can_lower_skips
+        and (lowered := _lower_skip_weights(weights, training_weights, validator))
+    ):
+        weights, gain = lowered
+        validation = replace(validation, validated_version=version, accepted_by=validator.source)
+        if not has_set_accepted:
+            validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
 
     if candidate is not None and validator and validator.is_decisive:
         is_open = release >= Release.V0_5 and not has_set_accepted

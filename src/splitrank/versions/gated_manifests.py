@@ -65,7 +65,8 @@ def apply_fold(
     *,
     ends_round: bool,
     voter_share: float = 1.0,
-    release: Release = Release.V0_5,
+    voter_limit: float = 1.0,
+    release: Release = Release.V0_5_1,
 ) -> Manifest:
     """Return `manifest`, which has its tallies, with `training` and the gate's decision on it."""
     version, previous = manifest.model.version, parent.model
@@ -81,6 +82,7 @@ def apply_fold(
         validator,
         ends_round=ends_round,
         voter_share=voter_share,
+        voter_limit=voter_limit,
         release=release,
     )
     if ends_round:

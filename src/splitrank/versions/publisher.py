@@ -1,6 +1,7 @@
 """The loop that publishes a version when one is due. Every node runs it."""
 
 import asyncio
+import contextlib
 import logging
 
 from splitrank.aggregation import metrics
@@ -13,7 +14,7 @@ from splitrank.store.fencing import fence_store
 from splitrank.store.leases import yield_to_holder
 from splitrank.store.stores import Stores
 from splitrank.versions.clock import ClockDriver
-from splitrank.versions.folding import fold_logs
+from splitrank.versions.folding import ValidatorLoader, fold_logs
 from splitrank.versions.lineage import (
     Draft,
     commit_version,
@@ -24,6 +25,7 @@ from splitrank.versions.lineage import (
 )
 from splitrank.versions.outages import record_outage
 from splitrank.versions.precedence import RELEASE_LEASE_KEY
+from splitrank.versions.validation_records import BackgroundValidatorLoader, load_validator
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +45,11 @@ def compute_required_count(settings: AggregationConfig, age_seconds: float) -> i
 
 
 async def publish_if_due(
-    settings: AggregationConfig, stores: Stores, cluster_time: float, clock: ClockDriver | None = None
+    settings: AggregationConfig,
+    stores: Stores,
+    cluster_time: float,
+    clock: ClockDriver | None = None,
+    loader: ValidatorLoader = load_validator,
 ) -> bool:
     """Return False if a shard was unavailable."""
     parent = await read_parent(settings, stores.control)
@@ -66,7 +72,7 @@ async def publish_if_due(
         required_count = 0
     if pending_count >= required_count:
         with metrics.FOLD_SECONDS.time():
-            draft = await fold_logs(settings, stores, parent, heads)
+            draft = await fold_logs(settings, stores, parent, heads, loader)
         if draft.manifest.tallies or not required_count:
             if clock:  # A publication discards the time since the last advance.
                 await clock.advance_clock()
@@ -76,6 +82,11 @@ async def publish_if_due(
 
 async def run_publisher(config: NodeConfig, stores: Stores) -> None:
     """Only the process that advanced the clock folds. That saves work; safety does not depend on it."""
+    with contextlib.closing(BackgroundValidatorLoader()) as loader:
+        await _publish_versions(config, stores, loader.load_validator)
+
+
+async def _publish_versions(config: NodeConfig, stores: Stores, loader: ValidatorLoader) -> None:
     tick_seconds = config.aggregation.min_publish_interval_seconds / config.time_scale / _TICKS_PER_INTERVAL
     tick_seconds = min(max(tick_seconds, _MIN_TICK_SECONDS), _MAX_TICK_SECONDS)
     is_failing = False
@@ -88,7 +99,9 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
                 await yield_to_holder(fenced_stores.control, RELEASE_LEASE_KEY)
                 if (cluster_time := await clock.advance_clock()) is not None:
                     await record_outage(config, fenced_stores, clock.previous_time, cluster_time)
-                    if not await publish_if_due(config.aggregation, fenced_stores, cluster_time, clock):
+                    if not await publish_if_due(
+                        config.aggregation, fenced_stores, cluster_time, clock, loader
+                    ):
                         await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.
                     await clock.observe_clock()
                     # A publication advances the clock by the duration of its fold.

@@ -16,6 +16,7 @@ _HEAD_KEY = "validation/head"
 _SET_PREFIX = "validation/sets/"
 _PART_BYTES = MAX_COMMIT_BYTES // 2
 _RETAINED_SET_COUNT = 8
+_LOAD_TIMEOUT_SECONDS = 20.0
 
 
 class ValidationHead(Message, frozen=True):
@@ -80,3 +81,26 @@ async def load_validator(store: Store, set_name: str) -> Validator | None:
     if not set_name.endswith(compute_digest(encoded).hex()):
         return None
     return await asyncio.to_thread(_build_validator, encoded, set_name)
+
+
+class BackgroundValidatorLoader:
+    """Lets folds continue while a new set's validator is built, which takes minutes on saturated cores."""
+
+    def __init__(self) -> None:
+        self._set_name = ""
+        self._task: asyncio.Task[Validator | None] | None = None
+
+    async def load_validator(self, store: Store, set_name: str) -> Validator | None:
+        """Also return None if the load takes over 20 s. It continues, and a later call has its result."""
+        if self._task is None or set_name != self._set_name:
+            self.close()
+            self._set_name, self._task = set_name, asyncio.create_task(load_validator(store, set_name))
+            await asyncio.wait([self._task], timeout=_LOAD_TIMEOUT_SECONDS)
+        if not self._task.done():
+            return None
+        task, self._task = self._task, None
+        return task.result()
+
+    def close(self) -> None:
+        if self._task and not self._task.cancel():
+            self._task.exception()  # Otherwise asyncio logs a failure as never retrieved.

@@ -16,6 +16,7 @@ from splitrank.simulation.checker.findings import Check, Findings
 from splitrank.simulation.checker.reference_learning import (
     convert_values,
     has_valid_weights,
+    limit_skip_weights,
     read_weights,
     round_weights,
 )
@@ -192,6 +193,8 @@ def _check_validated_weights(parent: Manifest, manifest: Manifest, findings: Fin
                 sources = [np.frombuffer(parent.model.candidate_weights, "<f2").astype(float)]
             if validation.accepted_by in ("views", "orders") and validation.gain > validation.standard_error:
                 sources.append(training_weights)
+                if validation.accepted_by == "views" and not parent.model.candidate_weights:
+                    sources.append(limit_skip_weights(training_weights))
     is_explained = np.any([weights == each for each in sources if len(each) == len(weights)], axis=0).all()
     findings.expect(Check.U5, bool(is_explained), "version %d serves unvalidated weights", model.version)
     sent_weights = np.frombuffer(model.training_weights, "<f2") if model.training_weights else weights

@@ -100,6 +100,13 @@ def convert_values(
     return np.array([by_name.get(spec.name, each) for spec, each in zip(specs, defaults, strict=True)], float)
 
 
+def limit_skip_weights(weights: Vector) -> Vector:
+    """Return `weights` with those of skips at most a quarter below version 1."""
+    limited = weights.copy()
+    limited[26:35] = np.maximum(weights[26:35], np.array([-3, -6, 0, 0, 0, 0, -1, 0, -1]) / 8 - 0.25)
+    return limited
+
+
 def has_valid_weights(model: Model) -> bool:
     try:
         is_complete = len(model.weights) == 4 * get_layout(model.shape).weight_count
