@@ -35,10 +35,15 @@ Only KuaiRand has skips. Here the attackers also set the training weights of ski
 |---|---|--:|---|
 | None | 0.049, 0.047; 0.047, 0.044 | 0 | 0.0017; 0.0017 |
 | Inverted, or steepest | 0; 0 | 0 | 0; 0 |
-| Adapting after a good model, first seed | 0.036; 0.033 | 0 | 0.0020; 0.0048 |
+| Adapting after a good model | 0.036, 0.029; 0.033, 0.027 | 0 | 0.0020; 0.0048 |
 | Adapting from the start | -0.008, 0; the same | **-0.0086**, 0 | 0.0086; 0.0086 |
 
-No run ended further below version 1, because attacked weights never showed the required gain. The last row is a loss of the earlier rules. For the simulated shoppers, lowering any one kind of these weights by 0.375 gained 0.2% to 2.9%.
+No run ended further below version 1, because attacked weights never showed the required gain. Eight more attacks raised the views' value on purpose. Whenever they reached the required gain, the AUC
+with the worst weights of skips was at least 0.0068 above version 1, on sessions that the attackers did not know.
+
+The last row is a loss of the earlier rules, and exceeds the 0.002 of the published runs. Those attackers aimed at the very sessions that measure them. When they knew only half, the other half lost at most 0.0031, in one of five runs.
+
+For the simulated shoppers, lowering any one kind of these weights by 0.375 gained 0.2% to 2.9%.
 Raising all to their bounds lost 1.8%, and lowering all by 5 lost 4.5%, which is why the rule has one direction and a limit.
 
 ## Rejected

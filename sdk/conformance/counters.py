@@ -72,12 +72,14 @@ def create_changing_case(create_response):
         (b"ccccbbbb", True, {"feature_space": b"B" * 16}),
         (b"", False, {}),
         (b"bbbb", True, {}),
+        (None, True, {}),  # Counters stop and start again within the last session.
+        (b"bbbb", True, {}),
     ]
     bodies = []
     for version, (arm_codes, is_reranking_enabled, fields) in enumerate(changes, 1):
         model = msgspec.structs.replace(model, version=version, **fields)
         table = replace(create_items(model.feature_space, 0, _ITEM_COUNT), slots=np.arange(_ITEM_COUNT))
-        counters = CounterRules(fraction=0.5, arm_codes=arm_codes)
+        counters = None if arm_codes is None else CounterRules(fraction=0.5, arm_codes=arm_codes)
         rules = FeedRules(digest=bytes([version]) * 7, counters=counters)
         body = create_response(
             model, [table], [], block_count=1, rules=rules, is_reranking_enabled=is_reranking_enabled
@@ -86,7 +88,8 @@ def create_changing_case(create_response):
     tile, counters = ["get_next_tiles", "", 1], ["take_counters", [0.0], [0.0, 0.5]]
     calls = [
         call
-        for body in bodies[1:]
+        for body in bodies[1:-2]
         for call in (tile, ["record_tap", 0], ["install", body], tile, counters, counters)
     ]
+    calls += [["install", bodies[-2]], tile, ["install", bodies[-1]], counters]
     return {"body": bodies[0], "unix_time": START_TIME, "calls": calls}
