@@ -35,3 +35,16 @@ A process that has the blob in memory still accepts changes, and one of those ma
 
 By hand on three nodes, with the source and index snapshots deleted from every disk, all gateways served the new catalog. But backups and `store status` kept failing on the replaced
 files until garbage collection, so the import now deletes the lost ones.
+
+## One bad sector on a single node
+
+A sole holder's copy now has [parity](../src/splitrank/files/parity.py). Any reader rebuilds one damaged or unreadable page from it, or a run of 16, and the scrubber then rewrites the copy. `tests/files/test_parity.py` shows it.
+
+| Option | Result |
+|---|---|
+| A second copy | Rejected: twice the space and the writes |
+| Parity in a second file | Rejected: an erasure would have to find its orphans, and a small file's parity is its content |
+| Parity after the content, within the checksummed length | Chosen: 6.6% more bytes, and up to three pages for a small file. 0.5.0 reads such a copy |
+
+**What remains.** Copies from before the upgrade have no parity until they are replaced. A file that is deleted, or damaged beyond its parity on every disk, is lost, and needs the commands above.
+They cannot run by themselves, because a volume that is not mounted looks the same. A lost encoder still needs a restore: rebuilding it would start a new feature space without the served one, which was not attempted.

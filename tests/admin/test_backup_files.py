@@ -115,7 +115,8 @@ async def test_no_backup_is_written_from_a_corrupt_last_copy(operator, tmp_path)
     await put_files(operator, [100])
     files = FileStore(operator.stores.control)
     path = files.get_local_path(await files.get_entry("test/0"))
-    path.write_bytes(bytes(10) + path.read_bytes()[10:])
+    content = path.read_bytes()[:100]
+    path.write_bytes(path.read_bytes().replace(content, bytes(10) + content[10:]))  # In its parity too.
     with pytest.raises(SplitRankError, match="valid copy of the file test/0"):
         await create_backup(operator, tmp_path / "backup", ignore_progress)
     assert not (tmp_path / "backup").exists()

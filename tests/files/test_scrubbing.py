@@ -14,7 +14,7 @@ from splitrank.environment import get_environment
 from splitrank.environment.disk import Disk
 from splitrank.files.client import FileStore
 from splitrank.files.entries import get_entry_range, parse_name
-from splitrank.files.format import PAGE_BYTES, read_local_range
+from splitrank.files.format import PAGE_BYTES, read_local_range, write_local_file
 from splitrank.files.local import attach_local_holder
 from splitrank.files.maintenance import FileHolder
 from splitrank.simulation.scenarios.file_faults import damage_copy, damage_sector
@@ -98,6 +98,8 @@ def test_uncached_read_returns_any_range(tmp_path_factory, size, offset, length)
 @pytest.mark.parametrize("seed", range(8))
 async def test_holder_that_starts_on_a_damaged_copy_is_never_complete(tmp_path, seed):
     async with create_files(tmp_path) as (create_holder, paths):
+        for path in paths:  # Without parity, as release 0.5.0 wrote them.
+            write_local_file(path, read_local_range(path, 0, parse_name(path.name).size))
         damage_copy(rng := random.Random(seed), path := rng.choice(paths))
         for _ in range(2):  # A restart forgets nothing.
             async with run_holder(create_holder()) as holder:

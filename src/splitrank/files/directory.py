@@ -19,6 +19,7 @@ from splitrank.files.format import (
     read_local_range,
 )
 from splitrank.files.holders import PART_BYTES, CopySource
+from splitrank.files.parity import encode_parity, get_protected_length, pad_to_pages, recover_range
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
@@ -41,14 +42,24 @@ def _distinguish_damage() -> Iterator[None]:
 class FileDirectory(CopySource):
     name = "this node's disk"
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_sole_holder: Callable[[], bool] = bool) -> None:
+        """While `is_sole_holder` returns True, each new copy gets parity."""
         self.path = path
+        self._is_sole_holder = is_sole_holder
         self.guard = DiskGuard(path)
         self._write_sizes: dict[FileWriter, int] = {}  # The final size of each copy that is being written.
 
     async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
         with _distinguish_damage():
-            return await self.guard.run_read(read_local_range, self.path / entry.name, offset, length)
+            return await self.guard.run_read(self._read_range, entry, offset, length)
+
+    def _read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
+        try:
+            return read_local_range(self.path / entry.name, offset, length)
+        except DamagedFileError:
+            if (content := recover_range(self.path / entry.name, entry, offset, length)) is None:
+                raise
+            return content
 
     async def verify_copy(self, entry: FileEntry) -> None:
         """Read the whole copy from the device. There is no timeout, because a stall is not damage."""
@@ -57,6 +68,8 @@ class FileDirectory(CopySource):
         def hash_part(offset: int) -> None:
             length = min(PART_BYTES, entry.size - offset)
             content_hash.add_part(read_local_range(self.path / entry.name, offset, length, is_uncached=True))
+            if offset + length == entry.size:  # Any parity follows.
+                read_local_range(self.path / entry.name, entry.size, None, is_uncached=True)
 
         with _distinguish_damage():
             for offset in range(0, max(entry.size, 1), PART_BYTES):
@@ -114,13 +127,19 @@ class FileDirectory(CopySource):
     ) -> None:
         """Return once the verified copy is durable. An earlier copy stays until then.
 
+        Each of `parts` but the last has PART_BYTES.
         `check_entry` runs while the temporary file is empty, so a purge that it precedes finds that file.
         """
         writer, content_hash = FileWriter(self.path / entry.name), ContentHash()
+        has_parity, parity_records, received_bytes = self._is_sole_holder(), list[bytes](), 0
 
         def write_part(part: Content) -> float:
             """Return the duration of the fsync, if one was due."""
+            nonlocal received_bytes
             content_hash.add_part(part)
+            received_bytes += len(part)
+            if has_parity:
+                parity_records.append(encode_parity(entry, writer.length, part := pad_to_pages(part)))
             writer.append_part(part)
             start_time = get_monotonic_time()
             # `finish` synchronizes the last part.
@@ -128,7 +147,12 @@ class FileDirectory(CopySource):
                 writer.sync_content()
             return get_monotonic_time() - start_time
 
-        self._write_sizes[writer] = entry.size
+        def finish_copy() -> None:
+            if parity_records:
+                writer.append_part(b"".join(parity_records))
+            writer.finish(is_durable=True)
+
+        self._write_sizes[writer] = get_protected_length(entry.size) if has_parity else entry.size
         try:
             unwritten_bytes = sum(size - each.length for each, size in self._write_sizes.items())
             await self.guard.run_call(self._create_file, writer, reserved_bytes + unwritten_bytes)
@@ -136,9 +160,9 @@ class FileDirectory(CopySource):
             async for part in parts:
                 if (sync_seconds := await self.guard.run_call(write_part, part)) > _SLOW_SYNC_SECONDS:
                     await asyncio.sleep(min(sync_seconds, _MAX_YIELD_SECONDS))  # Leaves the disk to etcd.
-            if (writer.length, content_hash.get_digest()) != (entry.size, entry.digest):
+            if (received_bytes, content_hash.get_digest()) != (entry.size, entry.digest):
                 raise StoreUnavailableError(f"the received content does not match the name {entry.name}")
-            await self.guard.run_call(writer.finish, is_durable=True)
+            await self.guard.run_call(finish_copy)
         except BaseException as error:
             await asyncio.shield(self.guard.run_call(writer.discard_file))
             if isinstance(error, OSError):

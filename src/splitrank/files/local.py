@@ -13,7 +13,7 @@ from splitrank.store.interface import Store
 class LocalHolderSet(HolderSet):
     def __init__(self, store: Store, path: Path) -> None:
         super().__init__(path)
-        self.keeper = CopyKeeper("this node", store, FileDirectory(path))
+        self.keeper = CopyKeeper("this node", store, FileDirectory(path, lambda: True))
 
     async def is_writable(self) -> bool:
         return await read_cluster_format(self.keeper.store) >= FILES_FORMAT

@@ -80,7 +80,9 @@ class FileHolder(CopyKeeper):
         get_topology_revision: Callable[[], int] = int,
     ) -> None:
         """`holders` is None for a store on SQLite, which has no other copies."""
-        super().__init__(name, store, FileDirectory(path))
+        super().__init__(
+            name, store, FileDirectory(path, lambda: not self._list_peers(includes_leaving=False))
+        )
         self._scrub_cycle_seconds = min(
             check_interval_seconds * _CHECK_INTERVALS_PER_SCRUB_CYCLE, self.max_scrub_cycle_seconds
         )

@@ -32,7 +32,7 @@ def get_copy_path(machine: Machine, group_index: int, entry: FileEntry) -> Path:
 
 def _has_content(path: Path, entry: FileEntry) -> bool:
     with contextlib.suppress(DamagedFileError):
-        return hashlib.sha256(read_local_file(path)).hexdigest().startswith(entry.digest)
+        return hashlib.sha256(read_local_file(path)[: entry.size]).hexdigest().startswith(entry.digest)
     return False
 
 
