@@ -22,3 +22,13 @@ The holds of a killed backup lasted two minutes. etcd restarts a lease at each e
 The reads are a second apart, and one that fails ends the attempt. So an outage of the store, in which no hold can be renewed, does not count. Deleting a hold is safe, because its backup then cannot read
 the compacted revision or the deleted file, and writes nothing. The first erasure after an interruption succeeds in under 20 s of virtual time, and one during a backup fails about 2 s later than it did.
 `tests/admin/test_abandoned_backups.py` has both kinds of hold, and `tests/store/test_history.py` has a real etcd.
+
+## Waiting instead of failing
+
+A backend's erasure still failed whenever a nightly backup ran. It now waits until no backup holds the old values, for at most 10 minutes. A backup at full size took 44 s. Ending the backup instead would let frequent erasures prevent every backup.
+The cost is a longer request, behind which the same process's later erasures queue. `test_erasure_waits_for_a_running_backup` in `tests/admin/test_abandoned_backups.py` shows it.
+
+## A stopped node
+
+Its index keeps 32 bits of the device's hash until it starts, and its copy of the log keeps the whole identifier. No command can change a disk that no process serves. Only a key that is not on that disk could make it unreadable,
+and a recovery from that one disk must be able to read every upload that is not erased. The disk is the same whether or not an erasure followed its stop, so it can read the erased one too. Waiting for the node would fail every erasure during a machine's loss.

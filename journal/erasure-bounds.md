@@ -21,6 +21,7 @@ precedes a listing at or below those revisions is at or before that batch. A bou
 |---|---|
 | An erasure, before its scan | The usual case. It also merges the bounds of expired batches into one, which limits their number |
 | A reinstatement, before it ends an erasure's refusal | That erasure may have failed before it reached the shard |
+| An aggregator, within 10 minutes of a change of the list | An erasure may have failed, or be from 0.4.0 |
 | An epoch, before its first append | It covers the erasures that the log lacks, and moves back any bound beyond the log's cut, whose sequences are used again |
 
 A repetition erases a device that is still refused through the head, and any other through its earliest bound. The digests of final batches follow the same bound.
@@ -28,8 +29,7 @@ A repetition erases a device that is still refused through the head, and any oth
 **What remains.**
 
 - The quality reports have no sequence, so they are bounded by version. A report that follows a reinstatement within the very version that holds the bound gets a random key. No quota or sum reads that key.
-- Two kinds of erasure have no bound until the next epoch, or the next erasure in their bucket and shard: one whose refusal ended under 0.4.0, and one that failed before it
-  reached the shard and then expired. Their first repetition erases through that later bound, which errs toward privacy. `tests/open_bugs/test_unbounded_erasure_is_repeated.py` shows it.
+- An erasure whose refusal ended under 0.4.0 gets its bound [at the upgrade](bug-unbounded-erasure-repeated.md), so its repetition also erases the uploads until then. Those expire within two days.
 
 **Tests.** The last five of `tests/admin/test_resumed_epochs.py` (22 cases, which all failed before), and `tests/aggregation/test_erasure_bounds.py`. The seeded simulation
 erases and reinstates devices, but checks only that an erased one leaves no trace, so it could not see an erasure of too much.

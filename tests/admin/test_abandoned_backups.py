@@ -35,6 +35,7 @@ async def test_erasure_succeeds_soon_after_a_backup_was_interrupted(tmp_path, mo
         backup = asyncio.create_task(hold_data())
         await asyncio.sleep(1)
         await store.commit(expected={}, puts={}, deleted_ranges=[get_entry_range("erased", "erased\0")])
+        monkeypatch.setattr("splitrank.versions.erasure._BACKUP_TIMEOUT_SECONDS", 10)
         for _ in range(2):  # The second attempt would succeed if the first had ended the hold.
             with pytest.raises(HeldHistoryError, match="repeat the erasure"):
                 await shop.operator.erase_devices(["phone"])
@@ -48,3 +49,20 @@ async def test_erasure_succeeds_soon_after_a_backup_was_interrupted(tmp_path, mo
         assert await store.reclaim_space() and not any(path.exists() for path in paths)
         backup.cancel()
         await asyncio.wait([backup])
+
+
+async def test_erasure_waits_for_a_running_backup(tmp_path):
+    async with open_shop(tmp_path) as shop, await open_stores(shop.operator.config) as backup_stores:
+        store = shop.operator.stores.control
+        entry = await FileStore(store).put_file("erased", b"identifier")
+        paths = [get_files_directory(node.config, 0) / entry.name for node in shop.nodes]
+        async with FileStore(backup_stores.control).hold_files():
+            async for _ in backup_stores.control.read_snapshot():
+                if await FileStore(store).get_entry("erased"):
+                    ranges = [get_entry_range("erased", "erased\0")]
+                    await store.commit(expected={}, puts={}, deleted_ranges=ranges)
+                    erasure = asyncio.create_task(shop.operator.erase_devices(["phone"]))
+                    await asyncio.sleep(25)
+                assert not erasure.done() and all(path.exists() for path in paths)
+        await asyncio.wait_for(erasure, 20)
+        assert not any(path.exists() for path in paths)

@@ -42,7 +42,8 @@ async def test_compaction_removes_an_overwritten_value_or_raises(tmp_path, monke
         assert not old_records
 
 
-async def test_erasure_fails_while_a_backup_keeps_the_old_values(tmp_path):
+async def test_erasure_fails_while_a_backup_keeps_the_old_values(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.versions.erasure._BACKUP_TIMEOUT_SECONDS", 0)
     async with EtcdCluster(tmp_path, node_count=1) as cluster:
         config, stores = cluster.configs[0], cluster.stores
         await publish_initial_version(config, stores, FEATURE_SPACE)
@@ -50,6 +51,7 @@ async def test_erasure_fails_while_a_backup_keeps_the_old_values(tmp_path):
             await anext(pages)
             with pytest.raises(HeldHistoryError, match="repeat the erasure"):
                 await erase_uploads(config, stores, [create_device_id(1)])
+        monkeypatch.setattr("splitrank.versions.erasure._BACKUP_TIMEOUT_SECONDS", 60)
         assert (await erase_uploads(config, stores, [create_device_id(1)])).total() == 0
 
 

@@ -5,6 +5,7 @@ aggregator refused the devices that those revisions list from the next batch on.
 log, so an old disk or a backup that predates an erasure also lacks its bound. See journal/erasure-bounds.md.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
@@ -12,10 +13,12 @@ from splitrank.access.revocations import read_erased_revisions, select_bucket_re
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.segments import SEQUENCE_END
-from splitrank.environment import get_random
+from splitrank.environment import get_monotonic_time, get_random
 from splitrank.protocol.framing import Message
 
 _PAGE_LENGTH = 128
+_CHECK_INTERVAL_SECONDS = 8.0
+_MIN_WRITE_INTERVAL_SECONDS = 600.0  # Limits the number of bounds. A refusal lasts for days.
 
 
 class _Bound(Message, frozen=True):
@@ -45,10 +48,7 @@ class ErasureBounds:
 
     async def _merge_bounds(self, first_sequence: int, last_sequence: int, merged_sequence: int) -> None:
         """Replace the bounds in [first_sequence, last_sequence] by one at `merged_sequence`, outside it."""
-        revisions: dict[str, int] = {}
-        for bound in await self._read_bounds(first_sequence, last_sequence):
-            revisions |= {name: max(each, revisions.get(name, 0)) for name, each in bound.revisions.items()}
-        if revisions:
+        if revisions := await self.read_bounded_revisions(first_sequence, last_sequence):
             key_range = self._get_key_range(first_sequence, last_sequence)
             await self._write_bound(_Bound(merged_sequence, revisions), key_range)
 
@@ -64,6 +64,13 @@ class ErasureBounds:
         """Record a bound for the buckets of `device_ids`, at their current revisions."""
         revisions = await read_erased_revisions(self._log.control_store)
         await self.record_bound(select_bucket_revisions(revisions, device_ids))
+
+    async def read_bounded_revisions(self, first_sequence: int, last_sequence: int) -> dict[str, int]:
+        """Return the highest revision of each bucket among the bounds in [first_sequence, last_sequence]."""
+        revisions: dict[str, int] = {}
+        for bound in await self._read_bounds(first_sequence, last_sequence):
+            revisions |= {name: max(each, revisions.get(name, 0)) for name, each in bound.revisions.items()}
+        return revisions
 
     async def merge_expired_bounds(self) -> None:
         """Limit the number of bounds. Expired batches serve no retry or quota, so they may be erased."""
@@ -85,3 +92,25 @@ class ErasureBounds:
             for device_id, (name, listed_at) in listings.items()
         }
         return {device_id: sequence for device_id, sequence in sequences.items() if sequence is not None}
+
+
+class MissingBoundWriter:
+    """Bounds the erasures that failed before they reached this log, or that an earlier release made."""
+
+    def __init__(self, log: ShardLog) -> None:
+        self._log, self._bounds = log, ErasureBounds(log)
+        self._bounded_revisions: dict[str, int] = {}
+        self._due_time = -math.inf
+
+    async def write_missing_bound(self) -> None:
+        if (now := get_monotonic_time()) < self._due_time:
+            return
+        self._due_time = now + _CHECK_INTERVAL_SECONDS
+        revisions = await read_erased_revisions(self._log.control_store)
+        if revisions == self._bounded_revisions:
+            return
+        bounded = await self._bounds.read_bounded_revisions(0, SEQUENCE_END - 1)
+        if missing := {name: each for name, each in revisions.items() if each > bounded.get(name, 0)}:
+            await self._bounds.record_bound(missing)
+            await self._bounds.merge_expired_bounds()
+        self._bounded_revisions, self._due_time = revisions, now + _MIN_WRITE_INTERVAL_SECONDS

@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitrank.aggregation import metrics
+from splitrank.aggregation.erasure_bounds import MissingBoundWriter
 from splitrank.aggregation.filer import Filer
 from splitrank.aggregation.heads import check_head, check_shard_count
 from splitrank.aggregation.index.runs import RunDirectory
@@ -100,6 +101,7 @@ class ShardAggregator:
             self._maintenance.cancel()
         self._index = ShardIndex(self._log, self._run_directory)
         self._filer = Filer(self._log, self._file_bytes)
+        self._bound_writer = MissingBoundWriter(self._log)
         self._indexed_files: tuple[Rewrites, int] | None = None  # With the `deleted_sequence` of that time.
         self._applied_sequence = 0
         self._collected_sequence = 0  # This aggregator has deleted the segments up to this batch.
@@ -287,6 +289,10 @@ class ShardAggregator:
             await self._filer.file_due_segments(head, rewrites.filed_sequence, folded_sequence, is_appending)
         except SplitRankError as error:
             logger.info("shard %d will file its segments later: %s", shard, error)
+        try:
+            await self._bound_writer.write_missing_bound()
+        except SplitRankError as error:
+            logger.info("shard %d will bound its erasures later: %s", shard, error)
 
     async def _delete_expired_segments(self) -> None:
         """After a restore, `deleted_sequence` is ahead of the batches that have expired."""

@@ -13,6 +13,7 @@ from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.segments import SEQUENCE_END
 from splitrank.aggregation.version_records import RecordCache, read_latest_record
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.files.client import FileStore
 from splitrank.protocol.token_format import compute_shard
 from splitrank.store.interface import StoreUnavailableError
@@ -20,6 +21,9 @@ from splitrank.store.prepared_commits import finish_prepared_commit
 from splitrank.store.stores import Stores
 from splitrank.versions.quality import anonymize_reports
 from splitrank.versions.releases import publish_now
+
+_BACKUP_TIMEOUT_SECONDS = 600.0
+_POLL_INTERVAL_SECONDS = 1.0
 
 
 class HeldHistoryError(StoreUnavailableError):
@@ -95,11 +99,16 @@ async def try_deleting_old_values(stores: Stores) -> bool:
 
 
 async def _delete_old_values(stores: Stores) -> None:
-    if await try_deleting_old_values(stores):
-        return
-    await asyncio.gather(
-        *(store.release_abandoned_snapshots() for store in stores.groups),
-        *(FileStore(store).release_abandoned_holds() for store in stores.groups),
-    )
-    if not await try_deleting_old_values(stores):
-        raise HeldHistoryError("a backup keeps the old values readable; repeat the erasure once it has ended")
+    """Wait for the backups that are running, and end those that were interrupted."""
+    deadline = get_monotonic_time() + _BACKUP_TIMEOUT_SECONDS
+    while not await try_deleting_old_values(stores):
+        if get_monotonic_time() > deadline:
+            raise HeldHistoryError(
+                f"a backup has kept the old values readable for {_BACKUP_TIMEOUT_SECONDS:g} s; "
+                "repeat the erasure once it has ended"
+            )
+        await asyncio.gather(
+            asyncio.sleep(_POLL_INTERVAL_SECONDS),
+            *(store.release_abandoned_snapshots() for store in stores.groups),
+            *(FileStore(store).release_abandoned_holds() for store in stores.groups),
+        )

@@ -15,9 +15,6 @@ from tests.admin.test_resumed_epochs import (
 
 
 @pytest.mark.virtual_time
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an erasure without a bound gets that of the next epoch"
-)
 async def test_resume_keeps_an_upload_that_follows_the_expiry_of_an_erasure_without_a_bound(tmp_path):
     """An erasure that fails after its first step leaves this state, as does every erasure of 0.4.0."""
     async with open_harness(tmp_path, shard_count=1) as harness:
