@@ -6,6 +6,6 @@
 
 **Fix.** An absent digest, or one that matches an earlier fold, gives way to other evidence: a later batch, or the number of uploads. The command asks every store node, and the epoch ignores their heartbeats. If the epoch still expires uploads, the command says so and why.
 
-**Cost.** The command refuses while a store node that it was not given is silent. Without a digest, an old disk's uncommitted batch of the same size passes for the folded one, and a retry of the folded one would be counted again.
+**Cost.** The command refuses while a store node that it was not given is silent.
 
 **Test.** `tests/admin/test_resumed_epochs.py` and `tests/simulation/test_resume.py`.

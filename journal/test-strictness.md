@@ -196,7 +196,7 @@ An independent model-run review read each change that these commits made to an e
 | 73c5a30b | `check_recovery`, `test_command_recovers_a_single_node` and `test_resume_that_coincides_with_a_recovery_or_an_upgrade_starts_an_ordinary_epoch` check more output | Stricter |
 | 3810a73d, 0b7ad242 | A tenth of the seeds ends with a partition, and tests import moved modules | Stricter. The partition has its own random source, and follows the earlier checks |
 
-The other changes to tests only add new ones. The product is weaker than 0.5.0 in one case, which `tests/open_bugs/test_resume_accepts_replaced_batch.py` shows: [a resume without a digest](bug-resume-during-upgrade.md) can accept a retry again.
+The other changes to tests only add new ones. The product is weaker than 0.5.0 in one case, which [was fixed later](bug-resume-accepts-replaced-batch.md): a resume without a digest could accept a retry again.
 
 ## Partial reversions
 

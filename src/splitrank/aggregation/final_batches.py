@@ -7,8 +7,9 @@ receipt from before a cluster's upgrade has no tag, and is verified by a digest 
 """
 
 import contextlib
+import re
 import zlib
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
@@ -20,11 +21,15 @@ from splitrank.files.holders import FileLostError
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, MessageT
 from splitrank.protocol.receipts import UPLOAD_TAG_SIZE, LogPosition, compute_upload_tag
+from splitrank.store.fencing import FENCE_PREFIX
 from splitrank.store.interface import Store, StoreReader
 
 _PREFIX = f"{LATEST_KEY}/final-batches/"
 _TAGS_PREFIX = f"{LATEST_KEY}/final-tags/"  # Apart, because a node that predates a field refuses its record.
 _FOLDED_KEY = f"{LATEST_KEY}/folded-batches"  # For each shard in a log group, a digest of the last one.
+# In a log group, by the key of a batch: a resume kept it without knowing that it was committed.
+_UNCOMMITTED_PREFIX = f"{FENCE_PREFIX}uncommitted/"
+_SEGMENT_KEY_PATTERN = re.compile(rb"shards/[0-9]{4}/segments/[0-9]{16}")
 # An append follows a committed head, so normally only a shard's last batch can be uncommitted.
 _MAX_BATCH_COUNT = 4
 _PAGE_LENGTH = 8
@@ -110,11 +115,17 @@ async def _is_digest_of_earlier_fold(log: ShardLog, parent: VersionRecord, diges
     return False
 
 
+async def mark_uncommitted_batches(store: Store, raft_entries: Iterable[bytes]) -> None:
+    """Record the batches that `raft_entries` write, before a resume makes them look committed."""
+    for key in sorted({key for entry in raft_entries for key in _SEGMENT_KEY_PATTERN.findall(entry)}):
+        await store.commit(expected={}, puts={_UNCOMMITTED_PREFIX + key.decode(): b""})
+
+
 async def has_folded_batches(log: ShardLog, parent: VersionRecord) -> bool:
     """Return whether a log in its own group has the very batches that `parent` folded.
 
     A fold by a release before 0.5.0 records no digest, and leaves an earlier one in place. Then a batch that
-    another follows is known to be committed, and the last one must have the counted number of uploads.
+    another follows is known to be committed, and the last one must not be marked as uncommitted.
     """
     head, log_end = await log.read_head(), parent.log_ends[log.shard]
     if not head.deleted_sequence < log_end <= head.sequence:
@@ -124,7 +135,10 @@ async def has_folded_batches(log: ShardLog, parent: VersionRecord) -> bool:
         if await compute_batch_digest(log, log_end) == digest:
             return True
         if digest is None or await _is_digest_of_earlier_fold(log, parent, digest):
-            return head.sequence > log_end or head.upload_count == parent.upload_counts[log.shard]
+            return head.sequence > log_end or (
+                head.upload_count == parent.upload_counts[log.shard]
+                and await log.store.get_value(_UNCOMMITTED_PREFIX + log.get_segment_key(log_end)) is None
+            )
     return False
 
 

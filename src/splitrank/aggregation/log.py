@@ -124,14 +124,14 @@ class ShardLog:
         if isinstance(self.store, FencedStore):
             await self.store.check_incarnation()
 
-    def _get_segment_key(self, sequence: int) -> str:
+    def get_segment_key(self, sequence: int) -> str:
         return f"{self.key_prefix}segments/{sequence:016}"
 
     def _get_seal_key(self, sequence: int) -> str:
         return f"{self.key_prefix}seals/{sequence:016}"
 
     def _get_key_ranges(self, after: int, through: int) -> list[tuple[str, str]]:
-        return [(get(after + 1), get(through + 1)) for get in (self._get_segment_key, self._get_seal_key)]
+        return [(get(after + 1), get(through + 1)) for get in (self.get_segment_key, self._get_seal_key)]
 
     async def read_head(self) -> Head:
         value = await self.store.get_value(self._head_key)
@@ -146,8 +146,8 @@ class ShardLog:
         while after < through:
             # etcd walks its index over the whole key range whatever the limit, so the range is bounded too.
             end = min(after + page_length * MAX_SEGMENT_BATCH_COUNT, through + MAX_SEGMENT_BATCH_COUNT)
-            start_key, page_start = self._get_segment_key(after + 1), after
-            entries = await self.store.get_range(start_key, self._get_segment_key(end + 1), page_length)
+            start_key, page_start = self.get_segment_key(after + 1), after
+            entries = await self.store.get_range(start_key, self.get_segment_key(end + 1), page_length)
             for _, value in entries:
                 segment = None if value == _FILED_MARKER else decode_versioned(value, Segment)
                 if segment is None or segment.first_sequence > after + 1 or after >= through:
@@ -167,7 +167,7 @@ class ShardLog:
                 raise MissingBatchError(f"batch {after + 1} of shard {self.shard} is no longer in the log")
 
     async def _read_next_segments(self, after: int, limit: int) -> list[Segment]:
-        keys = self._get_segment_key(after + 1), self._get_segment_key(SEQUENCE_END)
+        keys = self.get_segment_key(after + 1), self.get_segment_key(SEQUENCE_END)
         while entries := await self.store.get_range(*keys, limit):
             if values := [value for _, value in entries if value != _FILED_MARKER]:
                 return [decode_versioned(value, Segment) for value in values]
@@ -210,7 +210,7 @@ class ShardLog:
         have deleted it meanwhile, and then deletes it again. `barrier` excludes an erasure that missed it.
         """
         expected = {self._barrier_key: barrier, **self._expect_rewrites(rewrites)}
-        puts = {self._get_segment_key(part.last_sequence): encode_versioned(part) for part in parts}
+        puts = {self.get_segment_key(part.last_sequence): encode_versioned(part) for part in parts}
         puts[self._rewrites_key] = rewrites.add_erasure(parts).encode()
         if (through := parts[-1].last_sequence) > head.sealed_sequence:
             expected[self._head_key] = encode_versioned(head)
@@ -230,7 +230,7 @@ class ShardLog:
         erasure no longer finds, from returning. Folded seals go too, because only a fold reads them.
         """
         layout, content = await asyncio.to_thread(encode_segment_file, segments)
-        first_key, last_key = (self._get_segment_key(segments[index].last_sequence) for index in (0, -1))
+        first_key, last_key = (self.get_segment_key(segments[index].last_sequence) for index in (0, -1))
         entry = await self.files.file_store.put_file(
             self.files.get_key(layout.last_sequence),
             content,
@@ -241,7 +241,7 @@ class ShardLog:
                 last_key: _FILED_MARKER,
             },
             deleted_ranges=[
-                (self._get_segment_key(0), last_key),
+                (self.get_segment_key(0), last_key),
                 (self._get_seal_key(0), self._get_seal_key(folded_sequence + 1)),
             ],
             priority=SpacePriority.LOW,
@@ -270,7 +270,7 @@ class ShardLog:
 
     async def _write_segments(self, segments: Sequence[Segment]) -> None:
         for segment in segments:
-            puts = {self._get_segment_key(segment.last_sequence): encode_versioned(segment)}
+            puts = {self.get_segment_key(segment.last_sequence): encode_versioned(segment)}
             await self.store.commit(expected={}, puts=puts)
 
     async def write_file_as_segments(self, entry: FileEntry, content: bytes) -> None:
@@ -319,7 +319,7 @@ class ShardLog:
         if len(uploads):
             sequence = head.sequence + 1
             next_head = replace(next_head, sequence=sequence, upload_count=head.upload_count + len(uploads))
-            puts[self._get_segment_key(sequence)] = encode_versioned(
+            puts[self.get_segment_key(sequence)] = encode_versioned(
                 Segment(sequence, [len(uploads)], uploads)
             )
         elif next_head == head:
@@ -329,13 +329,11 @@ class ShardLog:
     async def seal_segment(self, head: Head, segment: Segment, base_sums: list[BaseSum]) -> Head | None:
         """Replace the batches of `segment` by `segment`, and store its totals."""
         first, last = segment.first_sequence, segment.last_sequence
-        puts = {self._get_segment_key(last): encode_versioned(segment)}
+        puts = {self.get_segment_key(last): encode_versioned(segment)}
         seal = encode_versioned(Seal(first, last, list(map(omit_empty_last_field, base_sums))))
         if len(seal) <= _MAX_SEAL_BYTES:  # Without a seal, the publisher decodes the segment.
             puts[self._get_seal_key(last)] = seal
-        replaced_ranges = (
-            [(self._get_segment_key(first), self._get_segment_key(last))] if first < last else []
-        )
+        replaced_ranges = [(self.get_segment_key(first), self.get_segment_key(last))] if first < last else []
         next_head = replace(head, sealed_sequence=last)
         return await self._commit(head, next_head, puts, replaced_ranges, {})
 
@@ -368,7 +366,7 @@ class ShardLog:
             puts, deleted_ranges = {}, [get_key_range(self._rewrites_key)]
             if files:
                 rewrites = replace(rewrites, filed_sequence=files[-1].layout.last_sequence)
-                marker_key = self._get_segment_key(rewrites.filed_sequence)
+                marker_key = self.get_segment_key(rewrites.filed_sequence)
                 puts, deleted_ranges = {self._rewrites_key: rewrites.encode(), marker_key: _FILED_MARKER}, []
             await self.store.commit(expected={}, puts=puts, deleted_ranges=deleted_ranges)
 
@@ -427,7 +425,7 @@ class ShardLog:
             )
         ended_epochs = {key: value for key, value in ended_epochs.items() if key < parent.epoch}
         if (last := await self.read_next_segment(end)) and last.first_sequence <= end:
-            puts = {self._get_segment_key(end): encode_versioned(last.slice_batches(0, end))}
+            puts = {self.get_segment_key(end): encode_versioned(last.slice_batches(0, end))}
         else:
             puts = {}
         puts[self._epochs_key] = encode_versioned(_EndedEpochs({**ended_epochs, parent.epoch: end}))

@@ -19,14 +19,16 @@ from typing import Any
 import msgspec
 from aetcd import rpc
 
+from splitrank.aggregation.final_batches import mark_uncommitted_batches
 from splitrank.cluster.etcd import member_copies
-from splitrank.cluster.etcd.database import get_database_path
+from splitrank.cluster.etcd.database import get_database_path, read_applied_index
 from splitrank.cluster.etcd.decision_table import GroupMember
 from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.raft_log import (
     VERIFIED_ETCD_SERIES,
     RaftLog,
     list_segments,
+    list_uncommitted_entries,
     read_raft_log,
     read_snapshot_index,
 )
@@ -317,7 +319,11 @@ class EtcdProcess:
         staging_directory = member_copies.create_staging_directory(self.directory)
         try:
             flags: dict[str, object] = {"force-new-cluster": "true"}
-            min_snapshot_index = 0
+            min_snapshot_index, uncommitted_entries = 0, []
+            if is_resume and self._group_index:
+                uncommitted_entries = await asyncio.to_thread(
+                    list_uncommitted_entries, source_directory, read_applied_index(source_directory)
+                )
             if uses_retained_copy or await self.read_log():
                 min_snapshot_index = await asyncio.to_thread(
                     member_copies.stage_reseed,
@@ -332,6 +338,7 @@ class EtcdProcess:
                 flags["snapshot-count"] = 1
             async with self._run_privately(staging_directory, flags) as client:
                 member_id = await self._commit_write_barrier(client, may_lose_writes, is_resume)
+                await mark_uncommitted_batches(EtcdStore(client, obeys_barrier=False), uncommitted_entries)
                 if verifies_records and await has_corrupt_record(client.members[0]):
                     raise UnusableCopyError(f"{source_directory} has a corrupt record")
                 while min_snapshot_index and min_snapshot_index > await asyncio.to_thread(

@@ -119,6 +119,18 @@ def read_raft_log(member_directory: Path) -> RaftLog | None:
     return RaftLog(metadata.cluster_id, metadata.member_id, position)
 
 
+def list_uncommitted_entries(member_directory: Path, applied_index: int) -> list[bytes]:
+    """Return the data of the entries that the member does not know to be committed."""
+    entries: dict[int, bytes] = {}  # By index.
+    for record, _ in (each for segment in list_segments(member_directory) for each in read_records(segment)):
+        if record.type == RecordType.ENTRY and (entry := Entry.FromString(record.data)).index > applied_index:
+            entries[entry.index] = entry.data
+        elif record.type == RecordType.STATE:
+            commit_index = HardState.FromString(record.data).commit
+            entries = {index: data for index, data in entries.items() if index > commit_index}
+    return list(entries.values())
+
+
 def read_snapshot_index(member_directory: Path) -> int:
     """Return the index of the latest Raft snapshot that the log records, or 0."""
     records = (record for segment in list_segments(member_directory) for record, _ in read_records(segment))
