@@ -7,9 +7,10 @@
 - **Rejected.** Resolving every receipt without its MAC: another device's receipt must stay invalid. A checksum in the file would not detect another cluster's key.
 - **Cost.** A digest in each heartbeat. The operator must copy the key and restart the node.
 - **Without other nodes.** A single node, or one that starts while the store is down, compares its key with digests of the last key's two halves, in its data directory. If one half matches,
-  or the key is blank, the key is corrupt, unless most store nodes have it. A key that differs wholly is a replacement, as before a restore, so a plain checksum would not do.
-- **Limits.** Such a node misses damage to both halves, and damage from before its first start on this release (`tests/open_bugs/test_single_node_accepts_corrupt_receipt_key.py`).
-- **Test.** `tests/cluster/test_receipt_key.py`.
+  or the key is blank, the key is corrupt, unless most store nodes have it. A key that differs wholly is a replacement, as before a restore, but only until the node has seen a version.
+  From then on, every difference counts. Without saved digests, as at the upgrade from 0.4.0, a node on SQLite compares the key with its own last heartbeat.
+- **Limits.** Nothing shows damage that a release without digests has already started with. A single node on etcd also misses damage between its last start on 0.4.0 and its first on this release, because its workers start before its store.
+- **Test.** `tests/cluster/test_receipt_key.py` and `test_single_node_receipt_key.py`.
 
 ## A tie at a join
 

@@ -9,12 +9,12 @@
 | Remembering damage | Save the damaged names, and a marker after a rebuild | Rejected. A full or failing disk cannot save them, an old disk brings back old verdicts, and damage to a stopped node stays unseen |
 | | Trust only what this process has written or read | Chosen. Each start reads every file, at 4.4 s of CPU time for each GiB: 90 to 138 MiB/s in three runs on a busy machine. It was not timed at full size |
 | etcd's files | Check the database's format on the device | Rejected. It changes during the read, and its pages have no checksums |
-| | Compare the device with the page cache | Chosen. A page counts if its cached bytes stay equal around three reads of the device. A group's only voter logs it and keeps running |
+| | Compare the device with the page cache | Chosen. A page counts if its cached bytes stay equal around three reads of the device. |
 | A resume | Refuse if any survivor lacks a file | Rejected. The other survivor usually has it, and the advice would be `store recover`, which loses more |
 | | Save the names that a holder lacks | Rejected. A file that has expired since would look lost |
 | | Save each holder's list, and use the latest by Unix time | Chosen. A wrong clock can only cause a refusal, or the earlier behaviour |
 
-SQLite's own database is not compared, because closing a second descriptor would drop the process's locks on it.
+A single node's database is [compared and rewritten](bug-single-node-hides-corrupt-sector.md) by its supervisor.
 
 ## Other leads
 

@@ -6,7 +6,7 @@ Independent model-run tests of release 0.3.0 left these suspicions unconfirmed. 
 |---|---|
 | Two old disks after a growth from three to five | [Reproduced](bug-old-quorum-after-growth.md), with the third node down during the growth |
 | A disk copied just after a reseed | Not reproduced. It waited for the other two nodes, and a later write survived. A [copy with a learner](bug-old-disk-with-learner.md) did lose writes |
-| Simultaneous rebuilds on five nodes | The group briefly has three voters. Five such rounds lost none of 612 writes. A loss needs two more disks to fail before the first two are rebuilt |
+| Simultaneous rebuilds on five nodes | [Fixed later](bug-rebuilds-shrink-quorum.md). The group briefly had three voters. Five such rounds lost none of 612 writes. A loss needs two more disks to fail before the first two are rebuilt |
 | A corrupt `topology.json` | [Fixed](bug-corrupt-members-file.md) with `members.json`, for which it reproduced |
 | A stalled disk on the leader | [`store status` succeeded](bug-store-status-too-optimistic.md) |
 | A defragmentation of over 300 s | [Reproduced](bug-slow-rebuild.md) with a snapshot transfer, which has the same cause |

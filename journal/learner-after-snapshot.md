@@ -31,7 +31,7 @@ A leader sends a snapshot once it has discarded the start of its log, which afte
 The restart needs no new decision, because the member has never voted: the supervisor checks that the directory is the same, and that its log is that of the learner which it has just added.
 It happens at most once, only while etcd has never answered, and only in the first 6 s. Later, etcd has repeated the proposal itself, and that entry follows the snapshot.
 
-The seeded simulation's etcd has no such wait, so only `tests/cluster/etcd/test_rebuild.py` and the benchmarks cover the restart.
+`tests/cluster/etcd/test_rebuild.py` covers the restart on a real etcd. In the seeded simulation, every second new learner writes a snapshot's file and then waits 7 s, so the seeds' faults also hit the restart (`tests/simulation/test_rebuilds.py`). That model still sends the whole log.
 
 ## Result
 

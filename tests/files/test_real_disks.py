@@ -12,6 +12,7 @@ import pytest
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd.raft_log import list_segments
 from splitrank.cluster.etcd.status import fetch_member_statuses
+from splitrank.environment import get_environment
 from splitrank.files.client import FileStore
 from splitrank.files.format import PAGE_BYTES, read_local_file
 from splitrank.files.holders import PART_BYTES
@@ -99,6 +100,26 @@ async def test_corrupt_sectors_behind_the_page_cache_are_repaired(tmp_path):
                 zero_first_sector(machine, path)
                 await wait_until(lambda: not os.fstat(file.fileno()).st_nlink, 120)
             await faults.procedures.wait_for_store()
+
+
+async def test_sole_copy_is_rewritten_from_the_page_cache(tmp_path):
+    """etcd never writes the start of its log again."""
+    store_settings = {"backend": "etcd", "integrity_check_interval_seconds": 1}
+    settings = {"gateway": {"worker_count": 1}, "store": store_settings}
+    async with (
+        ServerFaults(tmp_path, node_count=1, kinds={"power_loss"}, settings=settings) as faults,
+        await open_stores(faults.cluster.config) as stores,
+    ):
+        if (machine := faults.machines[0]).disks is None:
+            pytest.skip("it needs loop devices")
+        content = random.Random(0).randbytes(4 * PAGE_BYTES)
+        await retry_while_unavailable(lambda: stores.control.commit(expected={}, puts={"a": content}))
+        directory = machine.disks.namespace.resolve_path(get_group_directory(machine.node.config, 0))
+        zero_first_sector(machine, path := list_segments(directory)[0])
+        await wait_until(lambda: any(get_environment().disk.read_uncached(path, 0, 512)), 120)
+        with contextlib.suppress(FaultNotExercisedError):
+            await faults.inject(TimelineEvent(0, "power_loss", target="all", duration_s=0))
+        assert await retry_while_unavailable(lambda: stores.control.get_value("a")) == content
 
 
 def list_paths(machine, entries):

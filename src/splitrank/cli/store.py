@@ -58,6 +58,7 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
     from splitrank.cluster.etcd.recovery import check_recovery_finished
     from splitrank.cluster.etcd.status import check_group, fetch_member_statuses
     from splitrank.cluster.file_service import create_sqlite_holder
+    from splitrank.cluster.sole_database import list_database_problems
     from splitrank.config.node import load_node_config
     from splitrank.membership.connections import open_stores
     from splitrank.membership.topology import list_zone_risks
@@ -88,6 +89,8 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         run_coroutine(check_group(node_config, group_index))
     if node_config.store.backend == "sqlite" and not node_config.is_gateway_node:
         check_data_directory(node_config.data_directory)
+    if problems := list_database_problems(node_config):
+        raise SplitRankError(f"the store is damaged, because {problems[0]}")
     run_coroutine(check_recovery_finished(node_config))
     run_coroutine(check_files_and_uploads())
 

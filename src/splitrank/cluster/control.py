@@ -28,6 +28,7 @@ from splitrank.cluster.etcd.recovery import confirm_fixed_settings
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.file_service import create_sqlite_holder
 from splitrank.cluster.health import NodeInspector
+from splitrank.cluster.receipt_key_use import mark_key_in_use
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, wait_for_settled_time
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
@@ -124,6 +125,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         if versions.latest_record and versions.final_batches:
             await expire_device_digests(stores.control, versions.latest_record)
         await confirm_fixed_settings(config, stores)
+        mark_key_in_use(config)
 
     async def report_format_error() -> None:
         try:

@@ -5,6 +5,7 @@ from prometheus_client import Gauge
 from splitrank.cluster.children import Role, get_unsaved_keys_path, list_process_slots
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import VOTING_STATES, get_own_state
+from splitrank.cluster.sole_database import list_database_problems
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.files.maintenance import FileHolder
@@ -56,7 +57,7 @@ class NodeInspector:
         return problems + self._member_problems
 
     async def inspect_members(self) -> None:
-        problems = []
+        problems = [f"The store is damaged, because {each}" for each in list_database_problems(self._config)]
         if self._sqlite_holder and self._sqlite_holder.count_lacking_files():
             problems.append(f"The store is damaged, because {self._sqlite_holder.get_problem()}")
         for group_index in get_supervised_groups(self._config):

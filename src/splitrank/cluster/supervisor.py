@@ -24,6 +24,8 @@ from splitrank.cluster.children import (
 from splitrank.cluster.joining import follow_store_nodes
 from splitrank.cluster.node_clock import follow_node_clock
 from splitrank.cluster.prerequisites import check_prerequisites, lock_data_directory
+from splitrank.cluster.receipt_key_use import mark_key_in_use, recall_last_key
+from splitrank.cluster.sole_database import check_sqlite_database
 from splitrank.cluster.store_node import run_store_services
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
@@ -194,6 +196,8 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         if is_etcd_node:
             check_fixed_settings(config)
         check_prerequisites(config)
+        await recall_last_key(config)
+        mark_key_in_use(config)
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
         has_issued = _renew_certificates(config)
         draining = asyncio.Event()
@@ -209,6 +213,8 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         )
         if is_etcd_node:
             services.append(run_store_services(config))
+        elif not config.is_gateway_node:
+            services.append(check_sqlite_database(config))
         services.append(record_loop_progress(get_process_slot(config, Role.SUPERVISOR, 0).progress_path))
         tasks = list(map(asyncio.create_task, services))
         try:

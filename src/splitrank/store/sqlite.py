@@ -35,6 +35,11 @@ _MAX_IDLE_WAL_BYTES = 16 << 20  # The log grows past this during a backup, and i
 _Result = TypeVar("_Result")
 
 
+def is_corruption_error(error: SplitRankError) -> bool:
+    error_name = getattr(error.__cause__, "sqlite_errorname", "")
+    return error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
+
+
 def _open_immutable_database(path: Path) -> sqlite3.Connection:
     return sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro&immutable=1", uri=True)
 

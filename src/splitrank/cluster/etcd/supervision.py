@@ -44,10 +44,11 @@ from splitrank.cluster.etcd.process import (
 from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.cluster.etcd.sectors import find_corrupt_file
 from splitrank.cluster.etcd.slow_disks import SLOW_COMMIT_SECONDS, move_leader_off_slow_disk
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.cluster.node_changes import remove_lost_node
+from splitrank.cluster.sectors import find_corrupt_file, list_member_files
+from splitrank.cluster.sole_database import record_database_problem, repair_sectors
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
@@ -340,6 +341,8 @@ class MemberSupervisor:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
         if action is Action.REBUILD:
+            if not await self._wait_for_other_rebuilds(members, reason):
+                return False
             if self._exit_count >= _DAMAGED_EXIT_COUNT and await self._leave_group(members):
                 return False  # It no longer counts as a copy, even if another corrupt one delays the rebuild.
             if self._group.has_write_barrier and not await self._wait_for_turn(reports, members):
@@ -373,6 +376,28 @@ class MemberSupervisor:
             await self._reseed_group(reports, action)
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
+
+    async def _wait_for_other_rebuilds(self, members: tuple[GroupMember, ...], reason: str) -> bool:
+        """Return False if this voter must stay for now, because the group's quorum would shrink without it.
+
+        A node announces its rebuild before it looks for others, so of two at least one sees the other.
+        """
+        name, voter_names = self._config.name, [member.name for member in members if member.is_voter]
+        min_voter_count = 2 * get_quorum_size(self._group.target_size) - 2
+        if name not in voter_names or min_voter_count <= 2:
+            return True
+        self._set_state(f"{Action.REBUILD}: {reason}")
+        reports = await self._report_client.fetch_reports(self._group_index, includes_log=False)
+        rebuilding_names = {member.name for member in members if not member.is_voter} | {
+            key for key, report in reports.items() if report and report.state.startswith(Action.REBUILD)
+        }
+        if (other_names := rebuilding_names - {name}) and len(
+            set(voter_names) - other_names
+        ) <= min_voter_count:
+            self._set_state(f"waiting: {min(other_names)} is rebuilt first")
+            await asyncio.sleep(get_random().uniform(0, _SLOW_POLL_SECONDS))
+            return False
+        return await self._group.list_members() == members
 
     async def _wait_for_turn(
         self, reports: dict[str, MemberReport | None], members: tuple[GroupMember, ...]
@@ -781,13 +806,14 @@ class MemberSupervisor:
 
     async def _has_corrupt_sector(self) -> bool:
         """Return False for the only voter, because its page cache has the only valid copy."""
-        if (path := await find_corrupt_file(self._process.directory, self._disk_guard)) is None:
-            return False
+        paths, problem = await self._disk_guard.run_call(list_member_files, self._process.directory), ""
         is_only_voter = sum(member.is_voter for member in self._members) < 2
-        advice = "; run `splitrank store backup` before this machine restarts" * is_only_voter
-        logger.error("store group %d: %s has a corrupt sector%s", self._group_index, path, advice)
-        self._report_disk_fault()
-        return not is_only_voter
+        if path := await find_corrupt_file(paths, self._disk_guard):
+            logger.error("store group %d: %s has a corrupt sector", self._group_index, path)
+            self._report_disk_fault()
+            problem = await repair_sectors(paths, self._disk_guard) if is_only_voter else ""
+        record_database_problem(self._config, self._group_index, problem)
+        return path is not None and not is_only_voter
 
     async def _check_integrity(self) -> float | None:
         interval_seconds = self._config.store.integrity_check_interval_seconds

@@ -59,6 +59,11 @@ class MemberLog:
         (directory := self._path.parents[1] / "snap").mkdir(exist_ok=True)
         (directory / "db").write_bytes(2 * meta_page + _encode_leaf_page(b"meta", bucket))
 
+    def record_snapshot(self) -> None:
+        """Write the file by which the supervisor recognizes an installed snapshot."""
+        self.save_applied_index(self.state.commit)
+        (self._path.parents[1] / "snap" / "0.snap").touch()
+
     def replace_suffix(self, kept_count: int, entries: list[LogEntry]) -> None:
         self.entries[kept_count:] = entries
         messages = (

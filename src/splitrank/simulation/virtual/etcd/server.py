@@ -91,6 +91,7 @@ class EtcdServer:
     async def run(self) -> None:
         flags, raft = self._flags, self._raft
         urls = dict(entry.split("=") for entry in flags["initial-cluster"].split(","))
+        is_joining = not raft.member_id and flags["initial-cluster-state"] != "new"
         if not raft.member_id:
             (self._bootstrap_group if flags["initial-cluster-state"] == "new" else self._join_group)(urls)
             raft.member_id = self._log.metadata.member_id
@@ -100,7 +101,7 @@ class EtcdServer:
         if flags.get("force-new-cluster"):
             self._remove_other_members()
         self._process.add_signal_handler(signal.SIGTERM, self._handle_sigterm)
-        self._process.create_task(self._listen_once_ready())
+        self._process.create_task(self._listen_once_ready(is_joining and raft.member_id % 2 == 1))
         self._process.create_task(self._flush_database())
         return await raft.run(_get_port(flags["listen-peer-urls"]) or self._process.process_id)
 
@@ -111,12 +112,15 @@ class EtcdServer:
             if self._raft.applied_index > saved_index:
                 self._log.save_applied_index(saved_index := self._raft.applied_index)
 
-    async def _listen_once_ready(self) -> None:
-        """etcd serves no client before it has committed an entry of its own."""
+    async def _listen_once_ready(self, receives_snapshot: bool) -> None:
+        """etcd serves no client before it has applied an entry of its own, which a snapshot may include."""
         self._proposals[proposal_id := get_random().getrandbits(63)] = None
         while proposal_id in self._proposals:
             self._raft.propose_entry(proposal_id=proposal_id)
             await asyncio.sleep(_RETRY_SECONDS)
+        if receives_snapshot:
+            self._log.record_snapshot()
+            await asyncio.sleep(_REQUEST_TIMEOUT_SECONDS)
         url = self._flags["listen-client-urls"]
         port = _get_port(url) or f"{self._working_directory}/{url.removeprefix('unix://')}"
         Listener(self._process, port, lambda: _ClientConnection(self))

@@ -16,7 +16,6 @@ from splitrank.runtime.secrets import SecretFiles
 
 
 @pytest.mark.virtual_time
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key passes for a replacement")
 @pytest.mark.parametrize("damage", ["both halves", "before the upgrade"])
 async def test_corrupt_key_of_a_single_node_makes_no_receipt_invalid(tmp_path, damage):
     async with open_shop(tmp_path, node_count=1) as shop:

@@ -1,8 +1,14 @@
+"""Corruption of a database that has no other copy. tests/files/test_real_disks.py has the repair."""
+
 import asyncio
+import contextlib
 import random
+import sqlite3
 
 import pytest
 
+from fixtures.virtual_shop import open_shop
+from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.etcd.database import get_database_path
@@ -14,11 +20,6 @@ from splitrank.simulation.virtual.machines import VirtualFaults, get_node_host
 
 @pytest.mark.slow
 @pytest.mark.virtual_time
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="SQLite's database is not compared with the device, and etcd's only voter just logs a difference",
-)
 @pytest.mark.parametrize("backend", ["sqlite", "etcd"])
 async def test_corrupt_sector_of_the_only_database_is_repaired_or_reported(tmp_path, backend):
     """The page cache has the only valid copy, which the machine's next restart loses."""
@@ -38,4 +39,22 @@ async def test_corrupt_sector_of_the_only_database_is_repaired_or_reported(tmp_p
         await asyncio.sleep(20)
         new_warnings = set((await operator.get_status()).warnings) - earlier_warnings
         is_repaired = path not in disk.device_contents
-    assert is_repaired or new_warnings
+    assert is_repaired or any("corrupt sector" in warning for warning in new_warnings)
+
+
+@pytest.mark.slow
+@pytest.mark.virtual_time
+async def test_corrupt_record_that_no_process_reads_is_reported(tmp_path):
+    async def is_damage_reported():
+        return any("restore a backup" in each for each in (await shop.operator.get_status()).warnings)
+
+    async with open_shop(tmp_path, 1, store_settings={"integrity_check_interval_seconds": 2}) as shop:
+        await shop.operator.stores.control.commit(expected={}, puts={"unread": b"value"})
+        await asyncio.sleep(5)
+        assert not await is_damage_reported()
+        with contextlib.closing(sqlite3.connect(get_sqlite_path(shop.operator.config))) as database, database:
+            database.execute("UPDATE records SET record = zeroblob(length(record)) WHERE key = 'unread'")
+        await wait_until(is_damage_reported, 20)
+        await shop.operator.stores.control.commit(expected={}, puts={"unread": b"value"})
+        await asyncio.sleep(10)
+        assert not await is_damage_reported()

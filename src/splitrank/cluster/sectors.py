@@ -1,7 +1,11 @@
-"""Finds corrupt sectors in a running member's files. etcd reads only the page cache, which hides them."""
+"""Finds and repairs corrupt sectors of a running database. Its reads of the page cache hide them."""
 
+import contextlib
 import errno
+import logging
+import mmap
 import os
+from collections.abc import Iterable
 from pathlib import Path
 
 from splitrank.cluster.etcd.database import get_database_path
@@ -13,6 +17,9 @@ from splitrank.runtime.files import get_file_stamp
 
 _PART_BYTES = 1 << 20
 _CONFIRMATION_COUNT = 3  # One comparison can overlap a write of the page.
+_MADV_POPULATE_WRITE = 23  # Since Linux 5.14.
+
+logger = logging.getLogger(__name__)
 
 
 def _differs_from_cache(path: Path, offset: int, length: int) -> bool:
@@ -42,20 +49,39 @@ def _is_part_corrupt(path: Path, offset: int) -> bool:
         return error.errno in (errno.EIO, errno.EBADMSG)  # etcd may have deleted the file.
 
 
-def _measure_files(member_directory: Path) -> dict[Path, int]:
+def _rewrite_part(path: Path, offset: int) -> None:
+    """Make the kernel write the cached pages back. No byte is stored, so a concurrent write is not undone."""
+    with contextlib.suppress(OSError, ValueError), path.open("r+b", buffering=0) as file:
+        length = min(_PART_BYTES, os.fstat(file.fileno()).st_size - offset)
+        with mmap.mmap(file.fileno(), length, offset=offset) as pages:
+            pages.madvise(_MADV_POPULATE_WRITE)
+        os.fsync(file.fileno())
+
+
+def list_member_files(member_directory: Path) -> list[Path]:
     database_path = get_database_path(member_directory)
-    paths = [
+    return [
         database_path,
         *sorted(database_path.parent.glob("*.snap"))[-1:],
         *list_segments(member_directory),
     ]
-    return {path: stamp[-1] for path in paths if (stamp := get_file_stamp(path))}
 
 
-async def find_corrupt_file(member_directory: Path, guard: DiskGuard) -> Path | None:
-    """A corrupt page that was not cached is afterwards, so the comparison of the members' copies finds it."""
-    for path, byte_count in (await guard.run_call(_measure_files, member_directory)).items():
-        for offset in range(0, byte_count, _PART_BYTES):
-            if await guard.run_call(_is_part_corrupt, path, offset):
+async def find_corrupt_file(
+    paths: Iterable[Path], guard: DiskGuard, *, repairs_sectors: bool = False
+) -> Path | None:
+    """A corrupt page that was not cached is afterwards, so only a check of the records finds it.
+
+    With `repairs_sectors`, return only a file that its cached pages could not repair.
+    """
+    for path in paths:
+        stamp = await guard.run_call(get_file_stamp, path)
+        for offset in range(0, stamp[-1] if stamp else 0, _PART_BYTES):
+            if not await guard.run_call(_is_part_corrupt, path, offset):
+                continue
+            if repairs_sectors:
+                await guard.run_call(_rewrite_part, path, offset)
+            if not repairs_sectors or await guard.run_call(_is_part_corrupt, path, offset):
                 return path
+            logger.warning("rewrote a corrupt sector of %s from the page cache; check the disk", path)
     return None

@@ -1,0 +1,71 @@
+"""The integrity of a database that no other node has a copy of: SQLite's, or that of a group's only voter."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NoReturn
+
+from splitrank.cluster.children import get_metrics_directory
+from splitrank.cluster.sectors import find_corrupt_file
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.files.disk_guard import DiskGuard
+from splitrank.membership.connections import get_sqlite_path
+from splitrank.store.interface import CorruptRecordError
+from splitrank.store.sqlite import SqliteStore, is_corruption_error
+
+_FIRST_CHECK_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+def list_database_problems(config: NodeConfig) -> list[str]:
+    """Return what the last checks of this node's supervisor found."""
+    with contextlib.suppress(OSError):
+        return [path.read_text() for path in sorted(get_metrics_directory(config).glob("damaged-group-*"))]
+    return []
+
+
+def record_database_problem(config: NodeConfig, group_index: int, problem: str) -> None:
+    """The record is in memory, because the disk is failing. An empty `problem` deletes it."""
+    path = get_metrics_directory(config) / f"damaged-group-{group_index}"
+    if problem:
+        logger.error("store group %d: %s", group_index, problem)
+    with contextlib.suppress(OSError):
+        path.write_text(problem) if problem else path.unlink()
+
+
+async def repair_sectors(paths: Iterable[Path], guard: DiskGuard) -> str:
+    """Return the problem that remains, or ""."""
+    if path := await find_corrupt_file(paths, guard, repairs_sectors=True):
+        return (
+            f"{path} has a corrupt sector that cannot be rewritten; run `splitrank store backup` before "
+            "this machine restarts, and restore it to another disk"
+        )
+    return ""
+
+
+async def _find_corrupt_record(path: Path) -> str:
+    try:
+        async with SqliteStore(path) as store:
+            async for _ in store.read_snapshot():
+                pass
+    except SplitRankError as error:
+        if isinstance(error, CorruptRecordError) or is_corruption_error(error):
+            return f"{error}; restore a backup"
+    return ""
+
+
+async def check_sqlite_database(config: NodeConfig) -> NoReturn:
+    """Only for a process without a connection, which would lose its locks when the file is closed here."""
+    interval_seconds, path = config.store.integrity_check_interval_seconds, get_sqlite_path(config)
+    guard = DiskGuard(path.parent)
+    await asyncio.sleep(min(interval_seconds, _FIRST_CHECK_SECONDS))
+    while True:
+        problem = await repair_sectors([path, path.with_name(f"{path.name}-wal")], guard)
+        if not problem and await guard.run_call(path.exists):
+            problem = await _find_corrupt_record(path)
+        record_database_problem(config, 0, problem)
+        await asyncio.sleep(interval_seconds)
