@@ -31,6 +31,8 @@ One that keeps running without the store for that whole day calls tagged receipt
 
 **Remaining.** A receipt on a version from before the end of that day has no tag, and relies on the 8 bits. No fix is possible: such a receipt holds nothing secret, so whatever tells
 the server that a device was in the batch tells that to any reader of the store.
+A digest under the receipt key would stop a reader without that key, but the promise to forget holds against the operator, who has the key and can sign an untagged receipt for any device and position. Any server that answers all such receipts rightly
+therefore reveals who was in the batch. More bits lower the error only as far as they identify devices. `tests/open_bugs/test_untagged_receipt_reads_counted.py` shows the wrong outcome.
 
 The recovery also keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,
 because they are the same if the version was published and only one disk was lost, and it must then stay. A change of the protocol does, by making the disks differ: see [confirmed exposure](confirmed-exposure.md).

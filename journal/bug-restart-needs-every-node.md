@@ -9,3 +9,15 @@ any odd number of voters, the first promise requires every voter's answer. With 
 **What limits it.** While a quorum runs, the leader removes a member that has been absent for 20 s, if the quorum keeps its size.
 
 **Test.** `test_stopped_node_waits_for_a_lost_machine_because_its_own_disk_may_be_old` in `tests/cluster/etcd/test_decision_table.py`.
+
+## Attempts to refute that
+
+| Attempt | Result |
+|---|---|
+| A survivor that never stopped vouches for the restarted one | It may have been cut off while the other two committed, and it sees the same silence either way |
+| Each write goes to every voter, or waits for the absent one's eviction | Then one current survivor suffices. But an eviction must itself be known to it, and one that the other two commit while it is cut off is the same ambiguous write. Without such evictions, any stopped node stops all writes |
+| A shorter timeout than 20 s | It narrows the window for a crash, and leaves the case of a voter that is already down. Each reboot would then cost a rebuild |
+| A counter outside the disk that each `fsync` advances | It would work, but ordinary machines have none that survives a power loss at that rate |
+| A record in memory of the log's position, for a crash of the processes alone | Possible for that subset, and not built. The supervisor does this for a crash of etcd alone. It trails the log, so it cannot exclude a copy from just before the crash |
+
+`tests/open_bugs/test_store_needs_the_operator.py` shows the wait.
