@@ -10,7 +10,7 @@ from prometheus_client.multiprocess import MultiProcessCollector
 
 from splitrank.access.records import AccessRecords
 from splitrank.admin.api import create_routes, run_admin_listener
-from splitrank.admin.epochs import run_recovery
+from splitrank.admin.epochs import repeat_late_erasures, run_recovery
 from splitrank.admin.operator import Operator
 from splitrank.admin.overview import OverviewReader
 from splitrank.admin.reports import ReportBuilder
@@ -31,6 +31,7 @@ from splitrank.cluster.health import NodeInspector
 from splitrank.cluster.receipt_key_use import mark_key_in_use
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, wait_for_settled_time
+from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.membership.proxied_store import NodeRevokedError
 from splitrank.membership.ticket_seeds import rotate_ticket_seeds
@@ -97,6 +98,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     overviews = OverviewReader(operator, announcer.membership.list_nodes)
     files = SecretFiles(config.secrets_directory)
     assessed_version = 0
+    checked_erasure_revisions: dict[str, int] = {}
 
     async def announce_node() -> None:
         try:
@@ -144,6 +146,15 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             logger.error("cannot update %s: %s", files.access_directory, error)
             await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
 
+    async def erase_late_listings() -> None:
+        if versions.latest_record and versions.latest_record.epoch:
+            try:
+                await repeat_late_erasures(operator, checked_erasure_revisions)
+            except (FencedError, StoreUnavailableError):
+                pass
+            except SplitRankError as error:
+                logger.error("cannot repeat the erasures of another node's copy: %s", error)
+
     async def watch_quality() -> None:
         nonlocal assessed_version
         latest = await versions.wait_for_version(assessed_version + 1)
@@ -190,6 +201,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 ),
                 lambda: _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
                 lambda: _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
+                lambda: _repeat_action(erase_late_listings, _MAINTENANCE_INTERVAL_SECONDS),
                 lambda: _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
             ):
                 group.create_task(run_dated_service(service))
