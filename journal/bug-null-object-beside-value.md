@@ -6,6 +6,6 @@
 
 **Cause.** A patch cannot both clear and set an object, so the reader dropped the null.
 
-**Fix.** The patch clears each stored attribute, or each other field of that offer. `"offers": null` beside a column of an offer is refused.
+**Fix.** The patch clears each stored attribute, or each other field of the offers. Refusing the latter was tried first, and broke a test of that form.
 
 **Test.** `test_null_object_beside_one_of_its_values_clears_the_others`.

@@ -6,6 +6,6 @@
 
 **Cause.** Matching gave each row one variant.
 
-**Fix.** A row or a request that has only a SKU changes every variant with it that no other row names. It costs one pass over the product's variants.
+**Fix.** A row or a request that has only a SKU changes every variant with it that no other row names. A row with that SKU and new option values adds a variant, where it overwrote the first. It costs one pass over the product's variants.
 
 **Test.** `tests/catalog/test_shared_variant_skus.py`.

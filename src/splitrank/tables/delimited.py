@@ -130,6 +130,8 @@ class _DelimitedTable(Table):
         line_number = self._header_line + 1
         try:
             for cells in reader:
+                if self._header_line + reader.line_num > line_number and self.separator == "\t":
+                    _check_merged_rows(line_number, cells, column_count)
                 if len(cells) == column_count:
                     last_cells.append(cells[-1])
                     if not last_line.endswith(("\n", "\r", '"')):
@@ -199,6 +201,20 @@ class _ShortRows:
                 f"line {self._first_split_line}: the row continues on the next line; quote a value"
                 f" that contains a line break, or give each row {self._column_count} fields"
             )
+
+
+def _check_merged_rows(line_number: int, cells: Sequence[str], column_count: int) -> None:
+    """Refuse a tab-separated row of several lines if each of them is a whole row."""
+    lines = filter(None, re.split(r"[\r\n]", "\t".join(cells)))
+    if (
+        column_count > 1
+        and all(line.count("\t") == column_count - 1 for line in lines)
+        and any("\t" in each for each in cells)
+    ):
+        raise TableError(
+            f"line {line_number}: a value starts with a quotation mark that only a later row closes; remove"
+            " the mark, or quote the value and double the marks in it"
+        )
 
 
 def _check_last_cell(line_number: int, last_cells: Sequence[str]) -> None:

@@ -1341,3 +1341,12 @@ def test_update_does_not_make_the_prices_of_variants_inherited(catalog, content,
     with nullcontext() if is_inherited else pytest.raises(CatalogError, match="may not share its price"):
         catalog.update_file(header + "j,,Jacket,49\n")
     assert catalog.list_prices() == {"j": "49" if is_inherited else "89"}
+
+
+@pytest.mark.parametrize("middle", ["", "b\tSaw\tSharp\t20\n"])
+def test_quotation_mark_does_not_merge_tab_separated_rows(catalog, middle):
+    header = "id\ttitle\tdescription\tprice\n"
+    with pytest.raises(CatalogError, match="line 2: a value starts with a quotation mark"):
+        catalog.import_file(header + f'a\tDrill\t"The best\t129\n{middle}c\tNail\tOf 2"\t1\n')
+    catalog.import_file(header + f'a\tDrill\t"The best\n\tdrill"\t129\n{middle}')
+    assert catalog.list_prices()["a"] == "129"

@@ -222,8 +222,8 @@ def test_null_object_beside_one_of_its_values_clears_the_others(tmp_path):
     assert dict(catalog["a"].attributes) == {"rating": "4.8"}
     catalog.update_file('{"id": "a", "de": "7", "offers": {"DE": null}}\n', columns={"offers.DE.price": "de"})
     assert catalog.list_prices("DE") == {"a": "7"}
-    with pytest.raises(CatalogError, match="line 1: offers is null, but 'de' has a value"):
-        catalog.update_file('{"id": "a", "de": "8", "offers": null}\n', columns={"offers.DE.price": "de"})
+    catalog.update_file('{"id": "a", "fr": "8", "offers": null}\n', columns={"offers.FR.price": "fr"})
+    assert [catalog.list_prices(region)["a"] for region in ("DE", "FR")] == ["5", "8"]
 
 
 def test_status_key_counts_beside_another_record_with_its_synonym(tmp_path):

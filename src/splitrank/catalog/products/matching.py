@@ -89,6 +89,12 @@ def _get_kind(name: str) -> str:
     return "id" if name.startswith("id:") else "sku"
 
 
+def _has_other_identifier(variant: Variant, names: Sequence[str]) -> bool:
+    """Whether `variant` has another value in a column of `names`. Its SKU may be that of several variants."""
+    own_kinds = _list_kinds([[name for name in variant.skus if name not in names]]) - {"sku"}
+    return not own_kinds.isdisjoint(_get_kind(name) for name in names if name not in variant.skus)
+
+
 def _match_identifiers(stored: Sequence[Variant], identifiers: Sequence[Sequence[str]]) -> list[int | None]:
     """Each row gets the variant that shares most of its `identifiers`."""
     indexes_by_name: dict[str, list[int]] = {}
@@ -100,6 +106,7 @@ def _match_identifiers(stored: Sequence[Variant], identifiers: Sequence[Sequence
         for row_index, names in enumerate(identifiers)
         for name in names
         for index in indexes_by_name.get(name, ())
+        if len(indexes_by_name[name]) == 1 or not _has_other_identifier(stored[index], names)
     ]
     unnamed_indexes = iter(list_unnamed_indexes(stored, identifiers))
     indexes = [None if names else next(unnamed_indexes, None) for names in identifiers]

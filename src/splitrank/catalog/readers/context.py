@@ -113,6 +113,11 @@ class ReadContext:
         self.missing_parents.add(reference)
         return self._stored_parent_ids.get(reference, "")
 
+    def has_unique_options(self, identifiers: Sequence[str]) -> bool:
+        """Whether no other variant can have these. A file may lack the later option columns."""
+        has_options = any(name.startswith("option:") for name in identifiers)
+        return has_options and (len(identifiers) > 1 or "option_value_2" in self.columns)
+
     def has_column(self, field: str, *names: str) -> bool:
         return normalize_name(self.columns.get(field, "")) in map(normalize_name, names)
 

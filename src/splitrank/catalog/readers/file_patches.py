@@ -24,6 +24,7 @@ from splitrank.catalog.readers.listings import MODIFIED_FIELDS, Listing, Regiona
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.row_fields import FEED_COLUMNS, RowFields, find_row_fields
+from splitrank.catalog.readers.sparse_tables import OFFER_FIELDS
 from splitrank.catalog.rules import has_description
 from splitrank.catalog.variants import select_values
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
@@ -340,6 +341,8 @@ class PatchBuilder:
             statuses=listing.statuses,
             requires_price=listing.is_variant and self._format == CatalogFormat.WOOCOMMERCE,
         )
+        if offers and "offers" in values:  # The object is null, and another key states one of its values.
+            return replace(patch, replaced_offer_fields=OFFER_FIELDS)
         if not (is_import and fields.has_region):
             return patch
         cleared_names = fields.variant_names - {"regions"} | ({"available"} if fields.has_status else set())

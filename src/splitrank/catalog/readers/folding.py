@@ -126,15 +126,20 @@ def fold_listings(
     return products
 
 
+def _name_variant(listing: Listing) -> str:
+    return f"{listing.item.item_id} ({', '.join(listing.identifiers)})"
+
+
 def _merge_rows(group: list[Listing]) -> list[Listing]:
     """Drop repeated rows, and attach each regional row to its variant's row."""
     rows: dict[tuple[str | int, str], Listing] = {}
     for index, listing in enumerate(group):
-        first = rows.setdefault((listing.row_id or index, listing.region), listing)
+        name = listing.row_id or (_name_variant(listing) if listing.has_unique_identifiers else "")
+        first = rows.setdefault((name or index, listing.region), listing)
         if first is not listing and replace(listing, line_number=first.line_number) != first:
             raise CatalogError(
-                f"line {listing.line_number}: item_id {listing.row_id!r} is already on line"
-                f" {first.line_number}, with other values"
+                f"line {listing.line_number}: {'item_id' if listing.row_id else 'the variant'} {name!r} is"
+                f" already on line {first.line_number}, with other values"
             )
     variants = {row_id: listing for (row_id, region), listing in rows.items() if not region}
     default_ids: dict[str, list[str | int]] = {}  # By each identifier of their rows.

@@ -58,6 +58,7 @@ class Listing(msgspec.Struct, gc=False):
     regional_listings: tuple[RegionalListing, ...] = ()
     region: str = ""  # If not empty, the row holds only this region's offer of the variant `row_id`.
     identifiers: tuple[str, ...] = ()  # By which a later file can name this variant.
+    has_unique_identifiers: bool = False  # Then they stand for an empty `row_id`.
     row_fields: frozenset[str] = frozenset()  # The reader fields that this row has, but not every row.
     has_parent: bool = False  # Whether the row names its product in `item_group_id`.
     has_quantity: bool = False  # Whether its availability is a number.

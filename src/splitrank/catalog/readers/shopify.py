@@ -42,6 +42,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
     for listing in context.convert_rows(rows, _convert_row):
         handle = listing.item.item_id
         untitled_lines[handle] = 0 if listing.item.title else untitled_lines.get(handle, listing.line_number)
+        listing.has_unique_identifiers = context.has_unique_options(listing.identifiers)
         yield listing
     for handle, line_number in untitled_lines.items() if "title" in context.columns else ():
         if line_number:

@@ -10,7 +10,7 @@ from splitrank.catalog.validation import clean_regions
 from splitrank.tables.delimited import ABSENT_CELL, ColumnType, Table
 
 _OBJECT_NAME = re.compile(r"attributes|offers|offers\.([^.]+)", re.IGNORECASE)
-_OFFER_FIELDS = ("price", "currency", "sale_price", "available", "expiration_date")
+OFFER_FIELDS = ("price", "currency", "sale_price", "available", "expiration_date")
 _SALE_FIELDS = ("sale_price", "sale_start", "sale_end")
 
 
@@ -69,10 +69,7 @@ def record_row_fields(
                 inner_fields = {field for field in indexes if field.startswith(f"{path}.")}
                 # Another key, such as `rating`, may state a value within the null object.
                 stated_fields = {field for field in inner_fields if cells[indexes[field]]}
-                if stated_fields and path == "offers":
-                    name = context.columns[min(stated_fields)]
-                    raise CatalogError(f"line {line_number}: offers is null, but {name!r} has a value")
-                cleared_fields = {f"{path}.{name}" for name in _OFFER_FIELDS} if "." in path else {path}
+                cleared_fields = {f"{path}.{name}" for name in OFFER_FIELDS} if "." in path else {path}
                 kept_fields = (each for each in fields if not each.startswith(f"{path}."))
                 fields = frozenset((*kept_fields, *stated_fields, *cleared_fields))
             context.row_fields = known_fields.setdefault(fields, fields)

@@ -58,6 +58,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             dependents.append(listing)
     statuses = {flag: (("visible", flag),) * context.has_field("visible") for flag in (False, True)}
     for listing in dependents:
+        listing.has_unique_identifiers = context.has_unique_options(listing.identifiers)
         listing.statuses = statuses[listing.exclusion is not Exclusion.HIDDEN]
         if not (product := products.get(listing.item.item_id)):
             yield create_orphan_listing(listing.line_number, listing.item.item_id)

@@ -119,6 +119,7 @@ def _create_listing(
     if is_variant:
         variation_id = _ZERO_FRACTION.sub("", cells["item_id"])
         listing.identifiers = (*item.skus, f"id:{variation_id}") if variation_id else item.skus
+        listing.has_unique_identifiers = bool(variation_id)
         listing.is_sold_out = is_false_flag(cells["availability"])
         if context.has_field("published"):
             listing.statuses = _STATUSES[exclusion is not Exclusion.UNPUBLISHED]
