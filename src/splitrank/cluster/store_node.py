@@ -13,6 +13,7 @@ from splitrank.cluster.children import get_relay_path
 from splitrank.cluster.etcd.process import find_etcd
 from splitrank.cluster.etcd.reports import ReportClient, ReportHandler, create_report_routes
 from splitrank.cluster.etcd.slow_disks import create_stall_route
+from splitrank.cluster.etcd.slow_links import create_round_trip_route
 from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.cluster.file_service import create_file_routes, run_file_holder
 from splitrank.cluster.joining import create_join_route
@@ -109,6 +110,7 @@ async def run_store_services(config: NodeConfig) -> None:
         *create_report_routes(handlers, file_holders),
         *create_file_routes(file_holders),
         create_stall_route(config),
+        create_round_trip_route(config),
         create_join_route(config, store, authenticator),
         create_store_proxy_route(store, authenticator),
         web.post(_TOPOLOGY_PATH, exchange_topology),

@@ -1,4 +1,4 @@
-"""Moves a group's leadership away from a disk that stalls. See journal/slow-disk-leader.md.
+"""Moves a group's leadership away from a disk that stalls, or a slow link. See journal/slow-disk-leader.md.
 
 etcd elects another leader only if a stall outlasts the election timeout. Shorter ones delay every commit.
 """
@@ -16,6 +16,7 @@ from aiohttp import web
 
 from splitrank.cluster.etcd.decision_table import GroupMember
 from splitrank.cluster.etcd.group import EtcdGroup
+from splitrank.cluster.etcd.slow_links import fetch_round_trips, select_closer_leader
 from splitrank.cluster.peers import PeerClient
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time
@@ -80,7 +81,7 @@ def select_next_leader(leader_name: str, stall_fractions: Mapping[str, float]) -
     return name if stall_fractions[name] <= _MAX_TARGET_STALL_FRACTION else None
 
 
-async def move_leader_off_slow_disk(
+async def move_slow_leader(
     config: NodeConfig, group: EtcdGroup, client: PeerClient, members: Sequence[GroupMember]
 ) -> None:
     """Call this on the leader, after a commit that took over SLOW_COMMIT_SECONDS."""
@@ -92,9 +93,19 @@ async def move_leader_off_slow_disk(
             stall_fractions[node.name] = msgspec.json.decode(body, type=float)
 
     names = member_ids.keys() - group.stopping_names
-    await asyncio.gather(
-        *(fetch_stall_fraction(node) for node in get_topology(config).active_nodes if node.name in names)
-    )
+    nodes = [node for node in get_topology(config).active_nodes if node.name in names]
+    round_trips = await fetch_round_trips(client, nodes)  # First, because a timeout closes the connection.
+    await asyncio.gather(*map(fetch_stall_fraction, nodes))
     if name := select_next_leader(config.name, stall_fractions):
         logger.warning("store group %d: this disk stalls, so %s takes the leadership", group.index, name)
+        await group.move_leader(member_ids[name])
+        return
+    # A silent node may only be too far away to answer after the window.
+    round_trips = {
+        name: seconds
+        for name, seconds in round_trips.items()
+        if name == config.name or stall_fractions.get(name, 0.0) <= _MAX_TARGET_STALL_FRACTION
+    }
+    if name := select_closer_leader(config.name, member_ids, round_trips):
+        logger.warning("store group %d: this link is slow, so %s takes the leadership", group.index, name)
         await group.move_leader(member_ids[name])

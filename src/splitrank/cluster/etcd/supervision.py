@@ -44,7 +44,7 @@ from splitrank.cluster.etcd.process import (
 from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.cluster.etcd.slow_disks import SLOW_COMMIT_SECONDS, move_leader_off_slow_disk
+from splitrank.cluster.etcd.slow_disks import SLOW_COMMIT_SECONDS, move_slow_leader
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.cluster.node_changes import remove_lost_node
 from splitrank.cluster.sectors import find_corrupt_file, list_member_files
@@ -643,7 +643,7 @@ class MemberSupervisor:
         await self._has_slow_commit.wait()
         self._has_slow_commit.clear()
         if self._is_leader:
-            await move_leader_off_slow_disk(self._config, self._group, self._report_client, self._members)
+            await move_slow_leader(self._config, self._group, self._report_client, self._members)
         return _MONITOR_INTERVAL_SECONDS
 
     async def _stop_if_stuck(self) -> float | None:
