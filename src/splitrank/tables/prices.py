@@ -147,6 +147,8 @@ def _split_currency(text: str) -> tuple[str, Currencies]:
     currencies = frozenset.intersection(*candidates) if candidates else frozenset()
     if not match or (candidates and not currencies):
         raise TableError("is not one non-negative number with an optional currency")
+    if match[3].strip() == "\N{CENT SIGN}":
+        raise TableError("is in cents; write it in the main unit of its currency")
     return match[2], currencies
 
 

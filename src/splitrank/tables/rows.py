@@ -15,7 +15,7 @@ from splitrank.tables.files import open_table
 
 MAX_LINE_COUNT = 50_000_000
 IGNORED_FIELD = "ignore"  # In `TableOptions.columns`, it lists the columns that a reader must not ask about.
-_MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
+MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
 _NIL_UUID = "00000000-0000-0000-0000-000000000000"
 _GUEST_NAMES = frozenset({"0", "-1", "-1.0", "guest", "gast", "anonymous", "undefined", "unknown", _NIL_UUID})
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9]([.,][0-9]+)?[Ee]\+[0-9]+")
@@ -122,7 +122,7 @@ def compute_names_digest(names: Iterable[str]) -> bytes:
 def clean_cell(text: str) -> str:
     """Return "" for each spelling of a missing value."""
     text = text.strip()
-    return "" if text.lower() in _MISSING_VALUES else text
+    return "" if text.lower() in MISSING_VALUES else text
 
 
 def check_precision(field_name: str, identifier: str) -> str:

@@ -1350,3 +1350,8 @@ def test_quotation_mark_does_not_merge_tab_separated_rows(catalog, middle):
         catalog.import_file(header + f'a\tDrill\t"The best\t129\n{middle}c\tNail\tOf 2"\t1\n')
     catalog.import_file(header + f'a\tDrill\t"The best\n\tdrill"\t129\n{middle}')
     assert catalog.list_prices()["a"] == "129"
+
+
+def test_price_in_cents_is_refused(catalog):
+    with pytest.raises(CatalogError, match=r"line 2: price .* is in cents"):
+        catalog.import_file("id,title,price\na,Nail,99\N{CENT SIGN}\n")

@@ -173,3 +173,11 @@ def test_column_of_skus_updates_their_variants(tmp_path, content):
     catalog.update_file('{"sku": "HAT-S", "stock": 2}\n{"sku": "BAG-1", "published": false}\n')
     assert catalog.list_prices() == {"hat": "10", "cap": "6"}
     assert catalog["hat"].title == "Hat"
+
+
+@pytest.mark.parametrize("placeholder", ["#N/A", "NA", "n/a", "nan", "None", "<NA>", "-", "-1", "#REF!"])
+def test_placeholder_names_no_group(tmp_path, placeholder):
+    catalog = StoredCatalog(tmp_path)
+    rows = f"drill,{placeholder},Drill,129\nscrew,{placeholder},Screw,1\nS,hat,Hat,5\n"
+    catalog.import_file("id,item_group_id,title,price\n" + rows)
+    assert catalog.list_prices() == {"drill": "129", "screw": "1", "hat": "5"}

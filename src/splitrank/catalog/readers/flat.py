@@ -34,7 +34,7 @@ from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row, is_sku_column
 from splitrank.tables.currencies import find_currencies
 from splitrank.tables.delimited import TableError, normalize_name
-from splitrank.tables.rows import strip_zero_fraction
+from splitrank.tables.rows import MISSING_VALUES, strip_zero_fraction
 
 # fmt: off
 COLUMN_NAMES: ColumnNames = {
@@ -90,6 +90,7 @@ COLUMN_NAMES: ColumnNames = {
 
 _STATE_INDEX = list(COLUMN_NAMES).index("published")
 STATE_FIELDS = list(COLUMN_NAMES)[_STATE_INDEX:]
+_NO_GROUP_VALUES = MISSING_VALUES | {"0", "0.0", "-1", "-1.0", "<na>", "undefined", "#ref!", "#value!"}
 _STOCK_FIELDS = frozenset({"availability"})
 _ISO_PERIOD = re.compile(
     r"([0-9]{4}-\S+?(?: [0-9]+:\S+?)?) ?(?:[-,;\N{EN DASH}]|to) ?([0-9]{4}-[0-9]{2}-[0-9]{2}.*)"
@@ -315,8 +316,8 @@ def _parse_first_value(text: str) -> str:
 
 
 def _parse_group_id(text: str, item_id: str) -> str:
-    """Database exports write 0 or NULL for a product without a parent."""
-    if text.strip().casefold() in ("", "0", "0.0", "null"):
+    """Databases and spreadsheets write values such as 0, NULL or #N/A for a product without a parent."""
+    if text.strip().casefold() in _NO_GROUP_VALUES:
         return ""
     group_id = parse_item_id(text, "item_group_id")
     # If the row's own `item_id` is written as a float, so is that of its parent's row.
