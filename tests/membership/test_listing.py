@@ -6,17 +6,20 @@ from random import Random
 
 import pytest
 
+from fixtures.scripted_gateway import VirtualClock
 from fixtures.seeds import list_seeds
 from fixtures.virtual_shop import open_shop
 from fixtures.waiting import wait_until
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.config.node import NodeAddress
+from splitrank.device import DeviceOptions, MemoryStorage
+from splitrank.device.client import ProtocolClient
+from splitrank.device.exchange import Response
 from splitrank.device.gateways import GatewayList
 from splitrank.gateway.freshness import LEASE_SECONDS
 from splitrank.membership.listing import GatewayNodeStatus, NodeListing
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.membership.weights import RAMP_SECONDS
-from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.runtime.secrets import SecretFiles
 
@@ -63,16 +66,60 @@ async def test_lists_name_store_nodes_only_while_the_gateway_nodes_are_gone(tmp_
         assert await list_next_nodes(shop, store_node, 1) == [[store_node]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover ends at an isolated gateway node")
-async def test_device_finds_a_recall_while_every_gateway_node_is_cut_off_from_the_store(tmp_path):
-    async with open_shop(tmp_path, 1, gateway_node_count=2, store_settings={"backend": "etcd"}) as shop:
+def create_client(shop, node, name):
+    options = DeviceOptions(clock=VirtualClock(), random_source=Random(0))
+    token = shop.operator.issue_token(name)
+    return ProtocolClient(gateways=[get_address(node)], token=token, storage=MemoryStorage(), options=options)
+
+
+async def sync_client(shop, client, silent_nodes=()):
+    """Return the nodes that the SDK tries, and the `catalog_revision` that the last one answers."""
+    nodes, tried_nodes = {get_address(each).url: each for each in shop.nodes}, []
+    client.request_sync()
+    while True:
+        if not (request := client.poll_request()):
+            client.clock.now = client.get_due_time()
+            continue
+        tried_nodes.append(node := nodes[request.gateways[0].url])
+        if node not in silent_nodes:
+            response = await shop.post_sync(node, request.body, "")
+            client.handle_response(request, Response(response.status, response.body, request.gateways[0]))
+            if response.status == 200:
+                return tried_nodes, decode_sync_body(response.body).response.catalog_revision
+
+
+@pytest.mark.parametrize("store_node_count", [1, 3])
+async def test_device_finds_a_recall_while_every_gateway_node_is_cut_off_from_the_store(
+    tmp_path, store_node_count
+):
+    """A returning device and a new installation reach only one of the store nodes."""
+    async with open_shop(
+        tmp_path, store_node_count, gateway_node_count=2, store_settings={"backend": "etcd"}
+    ) as shop:
+        store_nodes, gateway_nodes = shop.nodes[:-2], shop.nodes[-2:]
         await asyncio.sleep(RAMP_SECONDS + 10)
-        [order] = await list_next_nodes(shop, shop.nodes[1], 1)
-        shop.cut_off(shop.nodes[1:])
+        clients = [create_client(shop, gateway_nodes[0], f"phone-{index}") for index in range(6)]
+        for client in clients[::2]:
+            await sync_client(shop, client)
+            assert {*client.gateways.ordered} == {*map(get_address, gateway_nodes)}
+        shop.cut_off(gateway_nodes)
         await asyncio.sleep(4)
-        await shop.recall_item()
+        recall_revision = await shop.recall_item()
         await asyncio.sleep(LEASE_SECONDS)
-        assert {await shop.sync(node, "phone", 7) for node in order} != {RefusalCode.RETRY_ELSEWHERE}
+        for client in clients:
+            tried_nodes, revision = await sync_client(shop, client, store_nodes[1:])
+            assert revision >= recall_revision and tried_nodes[0] in gateway_nodes
+
+
+async def test_isolated_gateway_node_sends_no_device_to_a_store_node_that_it_reaches(tmp_path):
+    """The last store node would otherwise get a sync of every device during an outage."""
+    async with open_shop(tmp_path, gateway_node_count=2) as shop:
+        await asyncio.sleep(RAMP_SECONDS + 10)
+        await sync_client(shop, client := create_client(shop, shop.nodes[3], "phone"))
+        await asyncio.gather(*(node.kill() for node in shop.nodes[1:3]))
+        await asyncio.sleep(10)
+        tried_nodes, _ = await sync_client(shop, client, shop.nodes[1:3])
+        assert {*tried_nodes} == {*shop.nodes[1:]}
 
 
 @pytest.mark.parametrize("method", ["command", "join secret", "command after a stop"])

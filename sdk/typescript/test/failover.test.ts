@@ -20,3 +20,15 @@ test("isolated gateways answer without a backoff once each has been tried", asyn
   expect(new Set(phone.sent.map(({ url }) => url)).size).toBe(2);
   expect(phone.countEvents("install")).toBe(2);
 });
+
+test("a failover includes the store nodes that an isolated gateway names", async () => {
+  const storeUrls = ["http://plain.test", "https://store.test"];
+  phone.answer = (url, body, signal) =>
+    url.startsWith(storeUrls[1])
+      ? phone.serve(url, body, signal)
+      : Response.json({ code: "retry_elsewhere", is_isolated: true, store_urls: storeUrls }, { status: 503 });
+  phone.device.requestSync();
+  await runFor(0.2);
+  expect(phone.sent.filter(({ url }) => url.startsWith(storeUrls[0]))).toEqual([]);
+  expect(phone.countEvents("install")).toBe(1);
+});

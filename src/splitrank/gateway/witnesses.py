@@ -88,6 +88,7 @@ class WitnessSurvey:
         self._votes: dict[str, ReplicaRead] = {}  # By node name.
         self._requests: dict[str, asyncio.Task[None]] = {}
         self._open_ports: dict[str, int] = {}
+        self._report_times: dict[str, float] = {}  # By node name.
         self._has_evidence = asyncio.Event()
         self._resume_time = -math.inf
 
@@ -108,6 +109,19 @@ class WitnessSurvey:
             served_revision=freshness.revision,
             served_withdrawal_revision=self._catalog.head.withdrawal_revision if self._catalog.head else 0,
         )
+
+    def list_unreachable_urls(self, device_id: bytes) -> tuple[str, ...]:
+        """Return the store nodes that may be current although they do not answer, in the device's order."""
+        config, min_time = self._config, get_monotonic_time() - _TIMEOUT_SECONDS
+        urls = [
+            config.get_gateway_address(node).url
+            for node in self._store_nodes
+            if node.name != config.name and self._report_times.get(node.name, -math.inf) < min_time
+        ]
+        if not urls or config.gateway.load_balancer_url:
+            return ()
+        first_index = device_id[-1] % len(urls)
+        return *urls[first_index:], *urls[:first_index]
 
     def _get_own_vote(self) -> ReplicaRead:
         read = self._replica_read
@@ -229,6 +243,7 @@ class WitnessSurvey:
         if (report := await fetch_head_report(session, self._config, node, port)) is None:
             return
         self._open_ports.setdefault(node.name, port)
+        self._report_times[node.name] = get_monotonic_time()
         read_time = start_time - max(report.age_seconds, 0)
         self._freshness.record_peer_read(report.withdrawal_revision, read_time, is_loaded=report.is_loaded)
         self._record_replica_revision(report.replica_revision)

@@ -609,6 +609,7 @@ class ProtocolClient:
             self.scheduler.record_token_refusal(sent.attempt, refusal.retry_after_ms / 1000)
             self._observer.on_token_refusal()
         elif refusal.is_isolated is True:
+            self.gateways.add_fallbacks(refusal.store_urls or ())
             self.scheduler.record_isolation(sent.attempt, len(self.gateways.ordered))
         else:
             is_elsewhere = refusal.code == RefusalCode.RETRY_ELSEWHERE

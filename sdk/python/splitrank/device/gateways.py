@@ -98,6 +98,12 @@ class GatewayList:
         if len(self.ordered) == 2 and self.ordered[1].url in self._departed_urls:
             self.ordered = self.ordered[0], *self.ordered  # An early retry goes to the second entry.
 
+    def add_fallbacks(self, urls: Iterable[str]) -> None:
+        """Append the store nodes that an isolated gateway has named, until the next `set_listed`."""
+        known_urls = {gateway.url for gateway in self.ordered}
+        added = filter(self.is_usable, (GatewayAddress(url) for url in urls if url not in known_urls))
+        self.ordered += tuple(added)[: max(2 * MAX_GATEWAY_COUNT - len(self.ordered), 0)]
+
     def reset_order(self) -> None:
         self.set_listed(self.listed)
 

@@ -58,6 +58,8 @@ class Refusal(msgspec.Struct, frozen=True):
     retry_after_ms: UInt32 = 0
     # True if the gateway cannot read the store, and answers a device that has tried every other one.
     is_isolated: bool | msgspec.UnsetType = msgspec.UNSET
+    # With `is_isolated`: store nodes that it cannot reach. The device tries them too, for this sync.
+    store_urls: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class RefusalError(SplitRankError):
@@ -69,6 +71,8 @@ class RefusalError(SplitRankError):
 
 
 class IsolationError(RefusalError):
-    def __init__(self, message: str) -> None:
+    def __init__(self, message: str, store_urls: tuple[str, ...] = ()) -> None:
         super().__init__(RefusalCode.RETRY_ELSEWHERE, message)
-        self.refusal = msgspec.structs.replace(self.refusal, is_isolated=True)
+        self.refusal = msgspec.structs.replace(
+            self.refusal, is_isolated=True, store_urls=store_urls or msgspec.UNSET
+        )

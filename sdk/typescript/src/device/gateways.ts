@@ -71,6 +71,15 @@ export class GatewayList {
     if (all.length === 2 && this.departed.includes(this.ordered[1])) this.ordered.unshift(this.ordered[0]);
   }
 
+  /** Append the store nodes that an isolated gateway has named, until the next `setListed`. */
+  addFallbacks(urls: string[]): void {
+    const added = urls.filter((url) => this.isUsable(url) && !this.ordered.includes(url));
+    this.ordered = [
+      ...this.ordered,
+      ...added.slice(0, Math.max(2 * MAX_GATEWAY_COUNT - this.ordered.length, 0)),
+    ];
+  }
+
   /** Record a sync at `url`, whether or not it can be stored, and return the changes that store it. */
   recordSync(url: string, catalogAgeSeconds: number): Records {
     const previous = this.stale;

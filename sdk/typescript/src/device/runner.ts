@@ -288,14 +288,17 @@ export class Runner {
     { status, body }: GatewayResponse,
     handlers: ResponseHandlers,
   ) {
-    const { code, retryAfterMs, isPermanent, isIsolated } = decodeRefusal(body, status);
+    const { code, retryAfterMs, isPermanent, storeUrls } = decodeRefusal(body, status);
     if (isPermanent && handlers.onPermanentRefusal) return handlers.onPermanentRefusal(code);
     this.emit({ type: "error", error: new Error(`refused with status ${status} ${code}`) });
     if (code === "retry_elsewhere" || code === "unavailable") this.transport.closeIdleConnection();
     if (code === "rate_limited")
       await handlers.onRateLimit?.().catch((error) => this.emit({ type: "error", error }));
     if (!this.scheduler.isOpen(attempt)) return;
-    if (isIsolated) return this.scheduler.recordIsolation(attempt, this.gateways.ordered.length);
+    if (storeUrls) {
+      this.gateways.addFallbacks(storeUrls);
+      return this.scheduler.recordIsolation(attempt, this.gateways.ordered.length);
+    }
     if (code !== "invalid_token")
       return this.scheduler.recordFailure(
         attempt,

@@ -17,14 +17,14 @@ export interface Refusal {
   code: string; // Empty for an error page that no gateway wrote, such as a proxy's.
   retryAfterMs: number;
   isPermanent: boolean; // For an upload: delete it.
-  isIsolated?: boolean; // The gateway answers a device that has tried every other one.
+  storeUrls?: string[]; // Only from an isolated gateway, which answers once these and all others are tried.
 }
 
 /** A datagram has no `httpStatus`, so its code implies one. */
 export function decodeRefusal(body: Uint8Array, httpStatus?: number): Refusal {
   try {
     const fields = JSON.parse(decodeText(body.subarray(0, MAX_REFUSAL_BYTES)));
-    const { code, retry_after_ms = 0, is_isolated: isIsolated } = fields;
+    const { code, retry_after_ms = 0, is_isolated, store_urls = [] } = fields;
     const status = httpStatus ?? PERMANENT_REFUSAL_STATUSES.get(code) ?? 503;
     const isPermanent = PERMANENT_REFUSAL_STATUSES.get(code) === status;
     return {
@@ -32,7 +32,7 @@ export function decodeRefusal(body: Uint8Array, httpStatus?: number): Refusal {
       code: text.parse(code),
       retryAfterMs: uint32.parse(retry_after_ms),
       isPermanent,
-      isIsolated,
+      storeUrls: is_isolated ? store_urls.map(text.parse) : undefined,
     };
   } catch {
     return { status: httpStatus ?? 502, code: "", retryAfterMs: 0, isPermanent: false };
