@@ -5,7 +5,7 @@ Silence also comes from a lost packet, a tunnel or two dead gateways, where a lo
 
 ## The rules
 
-[scheduler.py](../sdk/python/splitrank/device/scheduler.py) states them, and `tests/device/test_retry_budget.py` tests each. No message or stored record has changed. [A review](review-retry-budget.md) has since changed several rules and costs.
+[scheduler.py](../sdk/python/splitrank/device/scheduler.py) states them, and `tests/device/test_retry_budget.py` tests each. No message or stored record has changed. [A review](review-retry-budget.md) and [deferrals](overload-signal.md) have since changed several rules and costs.
 
 | Rule | Why |
 |---|---|

@@ -4,7 +4,8 @@ It runs the real scheduler in virtual time. Each of three zones has one gateway,
 bucket. Every packet takes `packet_cost` of a mean session's time, also if it is dropped. A kind of datagram
 is served only while the bucket is fuller than its reserve. On the main port, the connections of scrolling
 devices come first. A served connection costs four datagrams. Any other costs five packets, and is reset
-after 1 s.
+after 1 s. While sessions start much faster than a gateway serves them, it defers its excess datagrams. That
+takes one more packet each, from the time that received packets leave.
 """
 
 import heapq
@@ -15,12 +16,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any
+from unittest.mock import patch
 
 import numpy as np
 
 from fixtures.scripted_gateway import VirtualClock
 from splitrank.device.networks import NetworkHistory
 from splitrank.device.scheduler import Attempt, Route, Scheduler
+from splitrank.gateway.deferral import create_backlog_schedule, create_surge_schedule
+from splitrank.protocol.datagrams import RequestKind
 from splitrank.protocol.messages import RetryParameters
 
 GATEWAY_COUNT = 3
@@ -28,6 +32,8 @@ BUCKET_SIZE = 70
 DATAGRAM_RESERVES = 60, 50, 25, 0, 0  # By RequestKind.
 CONNECTION_RESERVE, CONNECTION_COST, RESET_PACKET_COUNT = 25, 4, 5
 RETRY_PORT_RESERVE = 55
+DEFERRAL_COST = 0.02  # Besides its packet: 4.7 µs, where a sync took 226.
+DETECTION_SECONDS = 0.75  # From a surge's start until a gateway defers.
 CONNECTION_FRACTION = 0.1  # Of the sessions. Half of the scrolling ones keep their connection.
 MEAN_SESSION_COST = 1 + CONNECTION_FRACTION * (CONNECTION_COST - 1)
 OPENING_FRACTION = 0.21  # Of the normal syncs.
@@ -50,6 +56,8 @@ class Scenario:
     has_retry_port: bool = False
     new_network_fraction: float = 0  # Of the sessions. Their UDP status is unknown, so they probe at once.
     refusal_seconds: float = 0  # For this long, the other gateways ask for a retry in 1 s.
+    stall_seconds: float = 0  # From 10 s into the fault, all gateways are silent for this long.
+    has_deferrals: bool = True  # A gateway of 0.5.0 defers no first sync.
 
 
 SCENARIOS = {
@@ -57,9 +65,14 @@ SCENARIOS = {
     "3x, dearer packets": Scenario(surge_factor=3, packet_cost=0.14, recovery_seconds=300),
     "3x, retry port": Scenario(surge_factor=3, recovery_seconds=300, has_retry_port=True),
     "3x, new networks": Scenario(surge_factor=3, recovery_seconds=300, new_network_fraction=1 / 3),
+    "3x, stall of 3 s": Scenario(surge_factor=3, recovery_seconds=300, stall_seconds=3),
+    "3x, stall of 15 s": Scenario(surge_factor=3, recovery_seconds=300, stall_seconds=15),
+    "3x, no deferrals": Scenario(surge_factor=3, recovery_seconds=300, has_deferrals=False),
     "10x": Scenario(surge_factor=10, recovery_seconds=200),
     "10x, retry port": Scenario(surge_factor=10, recovery_seconds=200, has_retry_port=True),
     "2% loss": Scenario(capacity=1500, loss_fraction=0.02),
+    "19% loss": Scenario(capacity=1500, loss_fraction=0.19),  # As 10% in each direction.
+    "two zones lost": Scenario(capacity=1500, load_factor=0.2, silent_gateway_count=2),
     "zone lost, 2% loss": Scenario(capacity=1500, silent_gateway_count=1, loss_fraction=0.02),
     "zone lost, refusals": Scenario(
         capacity=300, silent_gateway_count=1, refusal_seconds=5, fault_seconds=40
@@ -99,6 +112,10 @@ class BudgetModel:
         self.clock, self.event_numbers = VirtualClock(), itertools.count()
         self.events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self.buckets = [(float(BUCKET_SIZE), 0.0)] * GATEWAY_COUNT
+        self.surge_schedules = [create_surge_schedule() for _ in range(GATEWAY_COUNT)]
+        self.backlog_schedules = [create_backlog_schedule() for _ in range(GATEWAY_COUNT)]
+        for schedule in (*self.surge_schedules, *self.backlog_schedules):
+            schedule.record_requests(1, GATEWAY_COUNT / scenario.capacity)
         self.fault_end_time = FAULT_TIME + scenario.fault_seconds
         self.fault_attempt_count = 0
         self.answer_counts: Counter[int] = Counter()  # By window of 10 s.
@@ -146,7 +163,8 @@ class BudgetModel:
         gateway = (device.first_gateway + attempt.gateway_index) % GATEWAY_COUNT
         is_datagram = attempt.route is Route.DATAGRAM
         is_handshake = not is_datagram and not (attempt.route is Route.HTTPS and device.has_connection)
-        if self.is_faulty and gateway < scenario.silent_gateway_count:
+        is_stalled = 0 <= now - FAULT_TIME - 10 < scenario.stall_seconds
+        if is_stalled or (self.is_faulty and gateway < scenario.silent_gateway_count):
             return
         if is_datagram and self.random.random() < scenario.loss_fraction:
             return
@@ -168,11 +186,27 @@ class BudgetModel:
             self.call_at(arrival_time, self.receive_failure, device, attempt, 1.0)
         elif level > reserve + cost:
             self.call_at(arrival_time, self.receive_slate, device, attempt, gateway)
+        elif is_datagram and self.is_deferred(attempt.kind, level - packet_cost):
+            cost = 2 * packet_cost + DEFERRAL_COST
+            schedules = self.surge_schedules if self.is_faulty else self.backlog_schedules
+            refusal = schedules[gateway].create_refusal(1, now)
+            self.call_at(arrival_time, self.receive_failure, device, attempt, refusal.retry_after_ms / 1000)
         else:
             cost = packet_cost * (RESET_PACKET_COUNT if is_handshake else 1)
             if is_handshake and level > cost:
                 self.call_at(now + 1.1, self.receive_failure, device, attempt, None)
         self.buckets[gateway] = max(level - cost, 0), now
+
+    def is_deferred(self, kind: RequestKind, level: float) -> bool:
+        """After a surge, deferrals get only the time that new syncs leave."""
+        scenario = self.scenario
+        if not (scenario.has_deferrals and scenario.surge_factor) or (
+            self.clock.now < FAULT_TIME + DETECTION_SECONDS
+        ):
+            return False
+        if self.is_faulty:
+            return level > 0 and kind <= RequestKind.OPENING_SYNC
+        return kind is RequestKind.DELAYED_SYNC and level > CONNECTION_RESERVE + 15
 
     def receive_failure(self, device: Device, attempt: Attempt, retry_after_seconds: float | None) -> None:
         if device.scheduler.is_open(attempt):
@@ -205,9 +239,10 @@ class BudgetModel:
         ]:
             while rate > 0 and (time := time + self.random.expovariate(rate)) < last_time:
                 self.call_at(time, self.start_session, is_scrolling)
-        while self.events[0][0] < end_time:
-            self.clock.now, _, function, arguments = heapq.heappop(self.events)
-            function(*arguments)
+        with patch("splitrank.gateway.deferral.get_random", lambda: self.random):
+            while self.events[0][0] < end_time:
+                self.clock.now, _, function, arguments = heapq.heappop(self.events)
+                function(*arguments)
         return self.summarize(end_time, normal_rate)
 
     def summarize(self, end_time: float, normal_rate: float) -> dict[str, float]:

@@ -1,6 +1,7 @@
 """Each rule by which a device sheds load, in virtual time. See journal/retry-budget.md."""
 
 import itertools
+from collections import Counter
 from dataclasses import replace
 from random import Random
 
@@ -73,19 +74,27 @@ def list_gaps(attempts):
 
 
 @given(SEEDS)
-def test_first_sync_retries_early_once_and_then_waits(seed):
-    attempts = Session(seed).poll_attempts(5)
-    early_gap, *gaps = list_gaps(attempts)
-    assert early_gap < 0.25 and [each.gateway_index for each in attempts] == [0, 1, 2, 3, 4]
-    assert min(gaps) > 30 and gaps[0] < 101 and gaps[1] < 191 and gaps[2] < 251
+def test_first_sync_tries_five_gateways_and_probes_the_last_within_18_s(seed):
+    attempts = Session(seed).poll_attempts(6)
+    assert [each.gateway_index for each in attempts] == [0, 1, 2, 3, 4, 4]
+    assert [each.route for each in attempts] == [*[Route.DATAGRAM] * 5, Route.PROBE]
+    times = [each.start_time for each in attempts]
+    assert times[1] < 0.25 and times[2] < 1.5 and times[3] < 4.5 and 11 < times[4] < times[5] < 18
 
 
-@given(SEEDS)
-def test_silent_connections_get_two_more_attempts_before_the_first_wait(seed):
-    attempts = Session(seed, has_ticket=False).poll_attempts(7)
-    gaps = list_gaps(attempts)
-    assert [each.gateway_index for each in attempts] == [*range(7)]
-    assert gaps[0] < 0.25 and gaps[1] < 3.5 and gaps[2] < 6.5 and min(gaps[3:]) > 30
+@given(SEEDS, st.booleans())
+def test_spent_budget_is_followed_by_growing_waits(seed, has_ticket):
+    attempts = Session(seed, has_ticket=has_ticket).run_until(800)
+    gaps = list_gaps([each for each in attempts if each.route is not Route.PROBE])
+    assert gaps[0] < 0.25 and gaps[1] < 3.5 and gaps[2] < 6.5 and gaps[3] < 13 and gaps[4] < 26
+    assert min(gaps[5:]) > 30 and gaps[5] < 106 and gaps[6] < 199 and gaps[7] < 262
+
+
+@given(SEEDS, st.sampled_from([(11, 18), (29, 44)]), st.floats(0, 1))
+def test_first_sync_follows_a_short_tunnel_soon(seed, case, fraction):
+    tunnel_seconds, max_seconds = case
+    (session := Session(seed)).run_until(fraction * tunnel_seconds)
+    assert session.poll_next().start_time < max_seconds
 
 
 @given(SEEDS)
@@ -96,23 +105,42 @@ def test_one_shed_connection_beside_a_silent_one_leaves_no_further_attempt(seed)
     assert not session.run_until(31)
 
 
-@given(SEEDS, st.sampled_from([(11.9, 2), (12.1, 3), (47, 3)]))
-def test_first_sync_after_12_hours_also_tries_the_third_gateway(seed, case):
-    session, (absence_hours, expected_count) = Session(seed), case
-    session.clock.unix_offset += absence_hours * 3600
-    attempts = session.run_until(0.3)
-    assert [(each.route, each.gateway_index) for each in attempts] == [
-        (Route.DATAGRAM, index) for index in range(expected_count)
-    ]
-    assert not session.run_until(5) and session.scheduler.is_open(attempts[0])
-    assert not session.run_until(35) and list_gaps(session.poll_attempts(2))[0] > 30
+@pytest.mark.parametrize("has_retry_url", [False, True])
+def test_few_waiting_syncs_probe_at_a_time(has_retry_url):
+    """Probes of a large backlog had caused a second overload, which did not end."""
+    sessions = [Session(seed, has_retry_url=has_retry_url) for seed in range(200)]
+    for session in sessions:
+        session.refuse_attempt(session.poll_next(), 5)
+    probes = [each for session in sessions for each in session.run_until(2000) if each.route is Route.PROBE]
+    counts = Counter(int(each.start_time // 100) for each in probes)
+    assert counts and not counts[0] and max(counts.values()) < 0.15 * len(sessions)
+
+
+@given(SEEDS, st.booleans())
+def test_deferred_sync_sends_no_early_retry_and_skips_the_url_of_the_app(seed, is_network_known):
+    session, attempts = Session(seed), []
+    if not is_network_known:
+        session.scheduler.networks.clear_status()
+    for _ in range(3):
+        attempts.append(session.poll_next())
+        session.refuse_attempt(attempts[-1], 20)
+    assert [each.gateway_index for each in attempts] == [0, 1, 3] and min(list_gaps(attempts)) >= 20
 
 
 @given(SEEDS)
-def test_first_sync_probes_the_main_url_only_from_its_fourth_wait_on(seed):
-    probes = [each for each in Session(seed).run_until(3000) if each.route is Route.PROBE]
-    assert min(each.failure_count for each in probes) >= 4
-    assert min(list_gaps(probes)) > 20
+def test_shed_sync_skips_the_url_of_the_app(seed):
+    attempts = Session(seed, has_ticket=False).shed_connections(3)
+    assert [each.gateway_index for each in attempts] == [0, 1, 3]
+
+
+@given(SEEDS)
+def test_scrolling_device_whose_early_retry_is_deferred_returns_within_8_s(seed):
+    session = Session(seed)
+    session.answer_sync(session.poll_next())
+    first, early_retry = session.poll_attempts(2)
+    session.refuse_attempt(early_retry, 120)
+    attempt = session.poll_next()
+    assert attempt.kind is RequestKind.REFRESH_SYNC and attempt.start_time < first.start_time + 8
 
 
 def test_probes_reach_every_gateway_of_a_list_of_five():
@@ -121,10 +149,10 @@ def test_probes_reach_every_gateway_of_a_list_of_five():
     assert {each.gateway_index % 5 for each in probes} == {*range(5)}
 
 
-def test_first_sync_probes_a_verified_retry_url_after_its_second_wait():
-    attempts = [each for seed in range(100) for each in Session(seed, has_retry_url=True).run_until(1200)]
-    probes = [each for each in attempts if each.route is Route.PROBE and each.failure_count < 4]
-    assert len(probes) > 50 and {(each.failure_count, each.uses_retry_url) for each in probes} == {(2, True)}
+@given(SEEDS)
+def test_first_sync_probes_at_a_verified_retry_url(seed):
+    probe = Session(seed, has_retry_url=True).poll_attempts(6)[-1]
+    assert probe.route is Route.PROBE and probe.uses_retry_url
 
 
 @given(SEEDS, st.floats(10, 300))
@@ -164,7 +192,7 @@ def test_shed_probe_of_an_unknown_network_is_the_last_attempt_before_the_wait():
     assert probe.route is Route.PROBE and not session.run_until(31)
 
 
-def test_session_that_ends_in_its_first_wait_makes_the_next_one_probe_at_once():
+def test_session_that_ends_after_four_silent_datagrams_makes_the_next_one_probe_at_once():
     (session := Session()).run_until(11)
     session.scheduler.end_session()
     record = session.scheduler.networks.record
@@ -180,9 +208,19 @@ def test_unknown_network_gets_both_free_probes_before_the_first_wait():
 
 def test_answer_that_a_gateway_delays_by_10_s_is_accepted_and_delays_no_screen():
     session = Session()
-    first, _ = session.run_until(1.5)
+    first, *_ = session.run_until(1.5)
     assert not session.scheduler.is_sync_pending()
-    assert not session.run_until(10) and session.scheduler.is_open(first)
+    session.run_until(10)
+    assert session.scheduler.is_open(first)
+
+
+def test_round_that_keeps_datagrams_open_follows_in_the_same_poll(monkeypatch):
+    """A real clock advances within `poll`, and a response between the two rounds had raised an error."""
+    session = Session()
+    session.poll_attempts(2)
+    session.clock.now, read_counter = 1.5, itertools.count()
+    monkeypatch.setattr(session.clock, "get_monotonic_time", lambda: 1.5 + next(read_counter) / 1e6)
+    assert session.scheduler.poll(**session.inputs).failure_count == 1
 
 
 def test_connection_is_open_when_a_gateway_ends_a_hold_of_5_s_and_delays_no_screen():
@@ -259,8 +297,8 @@ def test_new_installation_backs_off_only_after_five_shed_rounds():
 
 def test_rounds_after_a_wait_alternate_between_the_urls_and_close_their_connections():
     session = Session(has_ticket=False, has_retry_url=True)
-    session.poll_attempts(2)
-    for expected in [(True, 6.22), (True, 1.72), (False, 21.22), (True, 1.72)]:
+    session.poll_attempts(6)
+    for expected in [(True, 1.72), (False, 30.22), (True, 1.72)]:
         attempt = session.poll_next()
         while session.scheduler.is_open(attempt):
             session.run_until(session.scheduler.get_due_time())
@@ -276,7 +314,7 @@ def test_blocked_retry_url_delays_a_shed_sync_by_at_most_six_minutes():
 
 
 def test_upload_gets_one_round_while_the_sync_waits():
-    (session := Session()).run_until(11)
+    (session := Session()).run_until(60)
     session.scheduler.end_session()
     session.scheduler.request(RequestType.UPLOAD)
     assert [each.request_type for each in session.run_until(600)] == [RequestType.UPLOAD]
@@ -312,14 +350,45 @@ def test_threefold_surge_with_a_cost_for_each_packet_ends_at_once():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a device on an unknown network probes HTTPS at once"
-)
 def test_threefold_surge_keeps_its_goodput_if_a_third_of_the_networks_are_new():
     figures = BudgetModel(replace(SCENARIOS["3x, new networks"], recovery_seconds=80)).measure()
     assert figures["worst_goodput"] >= 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two silent gateways look like an overload")
+@pytest.fixture(scope="module")
+def tenfold_model():
+    model = BudgetModel(replace(SCENARIOS["10x"], capacity=30, recovery_seconds=600))
+    return model, model.measure()
+
+
+@pytest.mark.slow
+def test_scrolling_devices_recover_for_good_after_a_tenfold_surge(tenfold_model):
+    model, _ = tenfold_model
+    min_time = model.fault_end_time + 150
+    latencies = [each[1] for each in model.syncs if each[2] and min_time < each[0] < model.clock.now - 10]
+    assert sum(each > 5 for each in latencies) < 0.01 * len(latencies)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="receiving the packets takes the machine")
+@pytest.mark.parametrize("name", ["worst_goodput", "recovery_s"])
+def test_tenfold_surge_keeps_half_of_the_goodput_and_ends_in_30_s(tenfold_model, name):
+    value = tenfold_model[1][name]
+    assert value >= 0.5 if name == "worst_goodput" else value <= 30
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unserved session costs two packets")
+def test_threefold_surge_keeps_80_percent_of_the_goodput():
+    assert BudgetModel(replace(SCENARIOS["3x"], recovery_seconds=80)).measure()["worst_goodput"] >= 0.8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="long silence looks like a saturated gateway")
+def test_first_sync_follows_a_tunnel_of_50_s_within_30_s():
+    for seed in range(20):
+        (session := Session(seed)).run_until(50)
+        assert session.poll_next().start_time < 80
+
+
 def test_recent_device_reaches_the_third_gateway_within_5_s():
     assert Session().poll_attempts(3)[2].start_time < 5

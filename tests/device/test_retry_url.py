@@ -105,14 +105,14 @@ def test_scrolling_device_uses_a_verified_retry_url_only_in_its_fourth_and_fifth
     assert [each.attempt.failure_count for each in phone.list_retry_url_requests()] == [3, 4]
 
 
-@pytest.mark.parametrize(("retry_port", "expected_round_count"), [("silent", 2), ("rejecting", 1)])
+@pytest.mark.parametrize(("retry_port", "expected_round_count"), [("silent", 1), ("rejecting", 1)])
 def test_device_forgets_a_retry_url_that_has_become_blocked(retry_port, expected_round_count):
     phone = create_verified_phone()
     phone.is_silent, phone.retry_port = True, retry_port
     phone.open_feed()
     phone.run_for(1)
     phone.is_silent, slate_counter = False, phone.device.client.cache.state.slate_counter
-    phone.run_for(360)
+    phone.run_for(15)
     assert phone.device.client.cache.state.slate_counter > slate_counter and not phone.is_verified
     assert len(phone.list_retry_url_requests()) == expected_round_count
 

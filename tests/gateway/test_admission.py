@@ -206,6 +206,24 @@ def test_deferral_is_too_long_to_restart_the_backoff_of_a_device():
     assert AdmissionController().defer_syncs(1, 0.0).retry_after_ms > 2000
 
 
+@pytest.mark.parametrize(
+    ("unserved_counts", "expected"),
+    [
+        ([200] * 3, True),
+        ([200] * 3 + [40] * 5 + [0] * 2, True),
+        ([200] * 3 + [0] * 3, False),
+        ([2000, -500, -500, -500], False),  # A stall's backlog.
+        ([40] * 10, False),  # Another gateway may answer their early retries.
+    ],
+)
+def test_only_a_large_and_lasting_excess_of_first_syncs_is_deferred(unserved_counts, expected):
+    admission = AdmissionController()
+    for count in unserved_counts:
+        admission.record_unserved_opening_syncs(count)
+        record_window(admission, [0.0] * 100)
+    assert admission.budget.defers_opening_syncs == expected
+
+
 def test_only_sustained_drops_of_new_syncs_select_the_rules_of_a_surge():
     admission = AdmissionController()
 

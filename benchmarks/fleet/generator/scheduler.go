@@ -42,40 +42,38 @@ const (
 )
 
 const (
-	syncJitterFraction        = 0.25
-	maxBackgroundRoundCount   = 6
-	maxUploadRoundCount       = 10
-	maxRetransmissionCount    = 3
-	overdueRoundCount         = 5
-	mainURLRoundInterval      = 16
-	firstCheckDelaySeconds    = 3600
-	checkIntervalSeconds      = 86400
-	priorityRoundCount        = 3
-	maxRestartRoundCount      = 8
-	restartedRoundCount       = 3
-	initialBudgetCount        = 2
-	refilledBudgetCount       = 8
-	silentConnectionCount     = 2
-	probeWaitCount            = 4
-	retryURLProbeWaitCount    = 2
-	minBudgetWaitSeconds      = 30
-	firstBudgetWaitSeconds    = 90
-	maxBudgetWaitSeconds      = 240
-	maxBriefRefusalSeconds    = 2
-	minShedSeconds            = 0.9
-	graceSeconds              = 9
-	retryURLTimeoutSeconds    = 1.5
-	minIntervalFraction       = 0.25
-	freeProbeCount            = 2
-	minFailoverAttemptCount   = 3
-	extraFailoverAttemptCount = 12
-	failoverInProgress        = 0x100
-	failoverComplete          = 0x200
-	maxListAgeSeconds         = 90
-	fullBatchSeconds          = 0.2
-	udpWorkingSeconds         = 2 * 86400
-	oldAnswerSeconds          = 12 * 3600
-	retryAtOnce               = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
+	syncJitterFraction          = 0.25
+	maxBackgroundRoundCount     = 6
+	maxUploadRoundCount         = 10
+	maxRetransmissionCount      = 3
+	overdueRoundCount           = 5
+	mainURLRoundInterval        = 16
+	firstCheckDelaySeconds      = 3600
+	checkIntervalSeconds        = 86400
+	priorityRoundCount          = 3
+	maxRestartRoundCount        = 8
+	restartedRoundCount         = 3
+	initialBudgetCount          = 6
+	maxScrollingDeferralSeconds = 5
+	refilledBudgetCount         = 8
+	appURLIndex                 = 2
+	minBudgetWaitSeconds        = 30
+	firstBudgetWaitSeconds      = 90
+	maxBudgetWaitSeconds        = 240
+	maxBriefRefusalSeconds      = 2
+	minShedSeconds              = 0.9
+	graceSeconds                = 9
+	retryURLTimeoutSeconds      = 1.5
+	minIntervalFraction         = 0.25
+	freeProbeCount              = 2
+	minFailoverAttemptCount     = 3
+	extraFailoverAttemptCount   = 12
+	failoverInProgress          = 0x100
+	failoverComplete            = 0x200
+	maxListAgeSeconds           = 90
+	fullBatchSeconds            = 0.2
+	udpWorkingSeconds           = 2 * 86400
+	retryAtOnce                 = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
 )
 
 var (
@@ -93,7 +91,7 @@ type attempt struct {
 	failover                              uint64
 	dueTime, startTime                    float64
 	hasProgress, isTimely, mustRetransmit bool
-	hasOldList                            bool
+	hasOldList, hasTimedOut               bool
 	usesRetryURL, isLate, hasPart         bool
 }
 
@@ -116,7 +114,7 @@ type schedule struct {
 // retryBudget is the evidence from a request's failures.
 type retryBudget struct {
 	attemptCount, waitCount, backoffOffset int
-	wasShed                                bool
+	wasShed, wasDeferred                   bool
 	resumeTime                             float64 // The end of the current wait, if the session ends.
 }
 
@@ -160,6 +158,7 @@ type scheduler struct {
 	drawFraction                                              func() float64
 	schedules                                                 [3]schedule
 	isInSession, hasSessionSync, mayRetryEarly, hasSlate      bool
+	isTokenRefused                                            bool // Only the vectors set it.
 	freeProbeCount                                            int
 	quietSeconds, quietUntil, probeTime                       float64
 	initialBackoff, maxBackoff, margin                        float64
@@ -206,10 +205,11 @@ func (s *scheduler) startSession() {
 }
 
 func (s *scheduler) endSession() {
-	s.isInSession, s.quietUntil = false, s.now+s.quietSeconds
 	syncs := &s.schedules[syncRequest]
+	isSilent := s.isBudgetLimited() && syncs.budget.attemptCount <= 2 && !syncs.budget.wasDeferred
+	s.isInSession, s.quietUntil = false, s.now+s.quietSeconds
 	syncs.dueTime = min(syncs.dueTime, syncs.budget.resumeTime)
-	if syncs.budget.waitCount > 0 && s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0 {
+	if isSilent && s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0 {
 		s.udp, s.freeProbeCount = udpObservation{expiryTime: -infinity}, 0
 	}
 }
@@ -336,10 +336,13 @@ func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
 			each.lateTime = s.now
 		}
 	}
-	each.removeAttempt(a)
+	each.openAttempts = slices.DeleteFunc(each.openAttempts, func(other *attempt) bool { return other == a || other.hasTimedOut })
 	s.isRetryURLRejected = s.isRetryURLRejected || a.usesRetryURL && !a.isLate
 	if a.route == probeRoute {
 		s.freeProbeCount = 0
+	}
+	if s.hasSessionSync && s.isInSession && a.kind == delayedSyncKind && !s.isTokenRefused {
+		retryAfterSeconds = min(retryAfterSeconds, maxScrollingDeferralSeconds)
 	}
 	s.recordEvidence(each, a, retryAfterSeconds)
 	if retryAfterSeconds != retryAtOnce {
@@ -355,7 +358,7 @@ func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
 
 func (s *scheduler) recordIsolation(a *attempt, gatewayCount int) {
 	if syncs := &s.schedules[syncRequest]; a.requestType == syncRequest && syncs.failoverEndIndex == 0 {
-		syncs.failoverEndIndex = a.gatewayIndex + max(gatewayCount, minFailoverAttemptCount)
+		syncs.failoverEndIndex = syncs.gatewayIndex + max(gatewayCount, minFailoverAttemptCount)
 		syncs.needsHTTPS, syncs.dueTime = syncs.needsHTTPS || a.route == probeRoute, s.now
 	}
 	s.recordFailure(a, retryAtOnce)
@@ -386,12 +389,8 @@ func (s *scheduler) startRound(each *schedule, dueTime float64, hasTicket, hasSl
 	return a
 }
 
-func (s *scheduler) isRetryURLUsable(gatewayIndex int) bool {
-	return (s.isRetryURLVerified || s.isRetryURLInDoubt) && !s.isRetryURLRejected && s.hasRetryURL(gatewayIndex)
-}
-
 func (s *scheduler) selectRetryURL(gatewayIndex int) bool {
-	isSelected := s.isRetryURLUsable(gatewayIndex)
+	isSelected := (s.isRetryURLVerified || s.isRetryURLInDoubt) && !s.isRetryURLRejected && s.hasRetryURL(gatewayIndex)
 	if s.isRetryURLRejected = false; isSelected {
 		s.isRetryURLVerified, s.isRetryURLInDoubt = false, true
 	}
@@ -417,8 +416,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 	}
 	if s.isNeeded(each) {
 		wasLate := last.isLate
-		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || last.hasOldList || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) ||
-			isSync && last.route == datagramRoute && s.hasThirdDatagram() {
+		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || last.hasOldList || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
 			s.mayRetryEarly = s.mayRetryEarly && !isSync
 			each.gatewayIndex++
 			return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
@@ -427,9 +425,9 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.lateTime = s.now + 1
 		}
 		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
-		isFree, waitCount := s.freeProbeCount > 0 && !isWorking, each.budget.waitCount
-		isPostponed := waitCount > 0 && waitCount < probeWaitCount && !(waitCount == retryURLProbeWaitCount && s.isRetryURLUsable(last.gatewayIndex))
-		if last.route == datagramRoute && (isFree || isSync && s.probeTime <= dueTime && !isPostponed) {
+		isFree := s.freeProbeCount > 0 && !isWorking
+		isBudgetLow := each.budget.attemptCount == 1 && s.isBudgetLimited()
+		if last.route == datagramRoute && (isFree || isSync && (isBudgetLow || s.probeTime <= dueTime)) {
 			s.freeProbeCount--
 			s.probeTime = s.drawProbeTime()
 			return s.startAttempt(each, probeRoute, dueTime, hasSlate)
@@ -442,11 +440,10 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 }
 
 func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSlate bool) *attempt {
-	isEarlyProbe := r == probeRoute && each.budget.waitCount == retryURLProbeWaitCount
 	a := &attempt{
 		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate), gatewayIndex: each.gatewayIndex,
 		failureCount: each.failureCount, failover: each.getFailover(), dueTime: dueTime, startTime: s.now,
-		usesRetryURL: (isEarlyProbe || r != datagramRoute && s.isBacklog(each, hasSlate)) && s.selectRetryURL(each.gatewayIndex),
+		usesRetryURL: r != datagramRoute && s.isBacklog(each, hasSlate) && s.selectRetryURL(each.gatewayIndex),
 	}
 	each.lateTime = s.now + s.getLateSeconds(r)
 	if each.lastAttempt != nil {
@@ -485,11 +482,11 @@ func (s *scheduler) recordEvidence(each *schedule, a *attempt, retryAfterSeconds
 	budget := &each.budget
 	switch {
 	case retryAfterSeconds == retryAtOnce && a.startTime <= s.now-minShedSeconds && !a.hasPart && a.route != datagramRoute:
-		budget.wasShed = true
+		budget.wasShed, budget.attemptCount = true, 0
 	case retryAfterSeconds == retryAtOnce:
 		budget.attemptCount = refilledBudgetCount
 	case retryAfterSeconds > maxBriefRefusalSeconds:
-		budget.attemptCount = 1
+		budget.wasDeferred, budget.attemptCount = true, 1
 	case retryAfterSeconds > 0 && a.requestType == syncRequest && s.isInSession &&
 		budget.backoffOffset < each.failureCount+restartedRoundCount && each.failureCount < maxRestartRoundCount:
 		budget.backoffOffset, each.dueTime = each.failureCount+restartedRoundCount, min(each.dueTime, s.now+s.initialBackoff)
@@ -499,20 +496,12 @@ func (s *scheduler) recordEvidence(each *schedule, a *attempt, retryAfterSeconds
 	}
 }
 
-func (s *scheduler) isBudgetSpent() bool {
-	syncs := &s.schedules[syncRequest]
-	attemptCount := syncs.budget.attemptCount
-	isSilent := func(a *attempt) bool { return a.route != datagramRoute && !a.usesRetryURL }
-	if !syncs.budget.wasShed && syncs.budget.waitCount == 0 && slices.ContainsFunc(syncs.openAttempts, isSilent) {
-		attemptCount += silentConnectionCount
-	}
-	return s.hasSlate && s.isInSession && !s.hasSessionSync && syncs.failoverEndIndex == 0 && attemptCount <= 0
+func (s *scheduler) isBudgetLimited() bool {
+	return s.hasSlate && s.isInSession && !s.hasSessionSync && s.schedules[syncRequest].failoverEndIndex == 0
 }
 
-func (s *scheduler) hasThirdDatagram() bool {
-	budget, remainingSeconds := &s.schedules[syncRequest].budget, s.udp.expiryTime-s.now
-	isAnswerOld := s.udp.blockedSeconds == 0 && remainingSeconds > 0 && remainingSeconds <= udpWorkingSeconds-oldAnswerSeconds
-	return s.isBudgetSpent() && budget.attemptCount == 0 && budget.waitCount == 0 && isAnswerOld
+func (s *scheduler) isBudgetSpent() bool {
+	return s.isBudgetLimited() && s.schedules[syncRequest].budget.attemptCount <= 0
 }
 
 func (s *scheduler) startBudgetWait(each *schedule) {
@@ -523,8 +512,12 @@ func (s *scheduler) startBudgetWait(each *schedule) {
 	} else if budget.wasShed {
 		maxSeconds = maxBudgetWaitSeconds
 	}
-	budget.resumeTime = max(each.dueTime, s.now+minBudgetWaitSeconds)
-	each.dueTime = max(each.dueTime, s.now+s.drawUniform(minBudgetWaitSeconds, maxSeconds))
+	now := s.now
+	if each.isInGrace && !budget.wasShed {
+		now -= graceSeconds
+	}
+	budget.resumeTime = max(each.dueTime, now+minBudgetWaitSeconds)
+	each.dueTime = max(each.dueTime, now+s.drawUniform(minBudgetWaitSeconds, maxSeconds))
 	budget.waitCount++
 	budget.attemptCount, budget.backoffOffset = 1, each.failureCount+1
 }
@@ -537,12 +530,21 @@ func (s *scheduler) failRound(each *schedule) {
 		}
 		s.startBudgetWait(each)
 	}
+	isContinued := each.dueTime <= s.now && each.requestType == syncRequest && s.isNeeded(each) && s.isBudgetLimited()
+	kept := slices.DeleteFunc(each.openAttempts, func(a *attempt) bool { return !isContinued || a.route != datagramRoute || a.hasPart })
+	for _, a := range kept {
+		a.hasTimedOut = true
+	}
 	each.endRound()
-	each.dueTime = max(each.dueTime, s.now)
+	each.dueTime, each.openAttempts = max(each.dueTime, s.now), kept
 	if each.failureCount == 0 || !each.skipsBackoff() {
 		each.failureCount++
 	}
 	each.gatewayIndex++
+	isOverloaded := each.budget.wasShed || each.budget.wasDeferred
+	if isOverloaded && each.requestType == syncRequest && each.failoverEndIndex == 0 && each.gatewayIndex == appURLIndex {
+		each.gatewayIndex++
+	}
 	maxRoundCount := maxBackgroundRoundCount
 	if each.requestType == uploadRequest && s.schedules[syncRequest].budget.waitCount > 0 {
 		maxRoundCount = 1
@@ -558,6 +560,7 @@ func (s *scheduler) isBacklog(each *schedule, hasSlate bool) bool {
 	}
 	hasPriority := (!hasSlate || s.hasSessionSync && s.isInSession) && !each.hasYieldedPriority()
 	isMainURLRound := each.failureCount%mainURLRoundInterval == 0 || each.budget.waitCount > 0 && each.budget.waitCount%2 == 0
+	isMainURLRound = isMainURLRound || each.budget.attemptCount == 3 && s.isBudgetLimited()
 	return each.requestType == syncRequest && !isMainURLRound && !hasPriority
 }
 
@@ -632,12 +635,21 @@ func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {
 		maxSeconds = 4
 	}
 	seconds := s.initialBackoff * math.Pow(factor, float64(max(each.failureCount-each.budget.backoffOffset, 0)))
+	if each.requestType == syncRequest && each.budget.attemptCount <= 3 && s.isBudgetLimited() {
+		if each.budget.attemptCount > 1 {
+			return s.now + float64(4-each.budget.attemptCount)*s.drawUniform(9, 13)
+		}
+		seconds = s.initialBackoff
+	}
 	return s.now + min(seconds, maxSeconds)*s.drawUniform(1.0/3, 1)
 }
 
 func (s *scheduler) drawProbeTime() float64 {
 	if s.hasSessionSync {
 		return s.now + s.drawUniform(5, 60)
+	}
+	if budget := &s.schedules[syncRequest].budget; s.isBudgetLimited() && (budget.wasShed || budget.wasDeferred || budget.waitCount == 0) {
+		return s.now + s.drawUniform(160, 1920)
 	}
 	return s.now + s.drawUniform(20, 240)
 }

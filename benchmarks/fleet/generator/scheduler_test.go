@@ -13,12 +13,12 @@ import (
 // scheduleRun follows sdk/conformance/schedules.py. It adds the calls that no generated device makes.
 type scheduleRun struct {
 	scheduler
-	attempts                        []*attempt
-	hasTicket, hasSlate             bool
-	isTokenRefused, isTokenReplaced bool
-	suspendedSeconds                float64
-	networkName                     string
-	observations                    map[string]udpObservation
+	attempts            []*attempt
+	hasTicket, hasSlate bool
+	isTokenReplaced     bool
+	suspendedSeconds    float64
+	networkName         string
+	observations        map[string]udpObservation
 }
 
 func (r *scheduleRun) shortenBackoff() {

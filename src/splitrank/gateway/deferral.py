@@ -4,16 +4,26 @@ from splitrank.environment import get_random
 from splitrank.protocol.refusals import Refusal, RefusalCode
 
 _MIN_WAIT_SECONDS = 2.5  # A device takes a wait of up to 2 s for a brief fault, and restarts its backoff.
-_MAX_WAIT_SECONDS = 120.0
-_RETRY_CAPACITY_FRACTION = 0.25  # New syncs take the rest.
 _MIN_BACKLOG_SECONDS = 1.0
 _AVERAGING_REQUEST_COUNT = 256
+
+
+def create_surge_schedule() -> "RetrySchedule":
+    """While sessions start too fast, few should return."""
+    return RetrySchedule(0.2, 75.0)
+
+
+def create_backlog_schedule() -> "RetrySchedule":
+    """Afterwards, enough should return to use all spare capacity."""
+    return RetrySchedule(0.75, 120.0)
 
 
 class RetrySchedule:
     """Spaces retries by the worker's measured speed, so a wait is long only if many syncs were refused."""
 
-    def __init__(self) -> None:
+    def __init__(self, capacity_fraction: float = 0.25, max_wait_seconds: float = 120.0) -> None:
+        """Retries arrive at `capacity_fraction` of the worker's speed, unless they would wait too long."""
+        self._capacity_fraction, self._max_wait_seconds = capacity_fraction, max_wait_seconds
         self.request_seconds = 0.0  # A moving average.
         self._averaged_count = 0
         self._last_retry_time = 0.0
@@ -30,10 +40,10 @@ class RetrySchedule:
     def create_refusal(self, sync_count: int, now: float) -> Refusal:
         """The syncs share one wait, which each device's own jitter spreads."""
         wait_seconds = max(self._last_retry_time - now, 0)
-        wait_seconds += sync_count * self.request_seconds / _RETRY_CAPACITY_FRACTION
-        if wait_seconds <= _MAX_WAIT_SECONDS:
+        wait_seconds += sync_count * self.request_seconds / self._capacity_fraction
+        if wait_seconds <= self._max_wait_seconds:
             self._last_retry_time = now + wait_seconds
         else:
-            wait_seconds = _MAX_WAIT_SECONDS * get_random().uniform(0.5, 1)
+            wait_seconds = self._max_wait_seconds * get_random().uniform(0.5, 1)
         wait_seconds = max(wait_seconds, _MIN_WAIT_SECONDS)
         return Refusal(RefusalCode.OVERLOADED, "syncs are being deferred", int(wait_seconds * 1000))

@@ -14,7 +14,6 @@ NETWORKS_KEY = "networks"
 _MAX_NETWORK_COUNT = 8
 _DEFAULT_ROUND_TRIP_SECONDS = 0.25
 _WORKING_SECONDS = 2 * 86400
-_OLD_ANSWER_SECONDS = 12 * 3600  # An autoscaler may have replaced most gateways since.
 _MIN_BLOCKED_SECONDS = 300
 _MAX_BLOCKED_SECONDS = 86400
 _FIRST_CHECK_DELAY_SECONDS = 3600  # An installation that is used only once costs no handshake.
@@ -73,16 +72,12 @@ class NetworkHistory:
             seconds = (self.record.round_trip_seconds + seconds) / 2
         self.record = replace(self.record, round_trip_seconds=float(seconds))
 
-    def get_status(self, working_seconds: int = _WORKING_SECONDS) -> UdpStatus:
+    def get_status(self) -> UdpStatus:
         if latest := self._find_observation():
             age_seconds = self._clock.get_unix_time() - latest.unix_time
-            if abs(age_seconds) < (latest.blocked_seconds or working_seconds):
+            if abs(age_seconds) < (latest.blocked_seconds or _WORKING_SECONDS):
                 return UdpStatus.BLOCKED if latest.blocked_seconds else UdpStatus.WORKING
         return UdpStatus.UNKNOWN
-
-    def is_answer_old(self) -> bool:
-        """Return whether the status is WORKING, but no datagram was answered for _OLD_ANSWER_SECONDS."""
-        return self.get_status() is not self.get_status(_OLD_ANSWER_SECONDS)
 
     def record_answer(self) -> None:
         self._add_observation(0)

@@ -30,39 +30,41 @@ when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt
 - A probe over HTTPS at the same gateway, if a datagram is late. A sync probes after each 5 to 60 s of
   silence, or four times that at a session's start.
 
-An overloaded gateway is silent, so a session's first sync has a retry budget of two attempts, if the device
-has a slate. Once they are spent, it accepts a late response for 9 s more, and then waits 30 to 90 s before
-each round. The upper bound doubles up to 240 s. Such a sync probes at the retry URL after its second wait,
-and otherwise from the fourth on. Meanwhile an upload gets only one round. If the session ends, the wait lasts
-only 30 s, and the network's UDP status becomes unknown. journal/retry-budget.md has the measurements.
-Evidence changes the budget:
+An overloaded gateway defers a sync or resets its connection, but a saturated one is silent. So a session's
+first sync has a retry budget of six attempts, if the device has a slate. Its silent datagrams stay open. The
+fifth attempt follows the fourth by 9 to 13 s, and is probed if it is late. The sixth follows 18 to 26 s
+later. The sync then waits 30 to 90 s before each round, and accepts a late response in the first 9 s of that.
+The upper bound doubles up to 240 s. Its second probe takes eight times as long as usual, and so does each one
+once it was deferred or shed. Meanwhile an upload gets only one round. If the session ends, the wait lasts
+only 30 s, and after four silent attempts the network's UDP status becomes unknown. journal/overload-signal.md
+has the measurements. Evidence changes the budget:
 
-- If the network's last datagram was answered over 12 hours ago, the listed gateways may all be gone. So a
-  late second datagram is followed by a third, at the next gateway.
-- An overloaded gateway resets a connection. So while one to a main URL is silent and none was shed, the
-  budget has two more attempts before its first wait.
 - A response, a datagram's socket error, or a connection that fails within 0.9 s shows an ordinary fault. The
   budget becomes eight attempts. After a `retry_after_ms` above 2 s it is one.
-- A connection that fails later was shed by a gateway. The upper bound is then 240 s at once, but 90 s for a
-  second wait after the retry URL, which may be blocked. A device without a slate loses its shorter backoff of
-  at most 4 s after five rounds.
+- A connection that fails later was shed by a gateway, which spends the budget. The upper bound is then 240 s
+  at once, but 90 s for a second wait after the retry URL, which may be blocked. A device without a slate
+  loses its shorter backoff of at most 4 s after five rounds.
+
+A sync that was deferred or shed skips the third gateway once, because the app's URL may lead to one node. In
+mid-session, a sync of `kind` 1 is deferred by at most 5 s, because a later round has a higher one.
 
 After a `retry_after_ms` of up to 2 s in its first eight rounds, a session's sync has the initial backoff for
 three more. A scrolling device keeps its `kind` for three rounds, and subtracts the delay of a sync from its
 next interval, so that an outage does not synchronize the devices.
 
 A sync that an isolated gateway refuses starts a failover. Its rounds follow without backoff and count as one
-failure. It is complete once each gateway has been tried, in at least three attempts. An isolated gateway then
-answers. Backoff resumes twelve attempts later, because a node behind a load balancer must be reached 5 times.
+failure. It is complete once each gateway and each store node that the refusal names has been tried, in at
+least three attempts. An isolated gateway then answers. Backoff resumes twelve attempts later, because a node
+behind a load balancer must be reached 5 times.
 
 From an hour after its installation, a device sends one upload a day to the gateway's `retry_url`, until one
 succeeds there. Without uploads, it sends a sync in mid-session. Once that URL is verified, syncs and uploads
-over HTTPS use it from their second round on. The exceptions are each 16th round, the rounds after each second
-wait of the retry budget, a round after an attempt there failed before it was late, and all rounds but the
-fourth and fifth if the device scrolls or has no slate. After such a wait, an attempt there gets 1.5 s. A
-device that has used it and then succeeds at the main URL over HTTPS, or ends the session unanswered, must
-verify it again. That URL always answers probes, so such an answer only makes the network's UDP status
-unknown.
+over HTTPS use it from their second round on. The exceptions are each 16th round, the retry budget's fourth
+attempt, the rounds after each second wait, a round after an attempt there failed before it was late, and all
+rounds but the fourth and fifth if the device scrolls or has no slate. After such a wait, an attempt there
+gets 1.5 s. A device that has used it and then succeeds at the main URL over HTTPS, or ends the session
+unanswered, must verify it again. That URL always answers probes, so such an answer only makes the network's
+UDP status unknown.
 
 If no datagram was answered on this network in two days or since a retry's socket error, a session's first
 probe is sent without that wait, also for an upload. So is its second, if the first timed out. If a sync's
@@ -90,17 +92,16 @@ _MAIN_URL_ROUND_INTERVAL = 16  # A sync's rounds that avoid the retry URL, in ca
 _PRIORITY_ROUND_COUNT = 3  # A scrolling device keeps its priority in these first rounds.
 _MAX_RESTART_ROUND_COUNT = 8  # In later rounds, no refusal restarts the backoff.
 _RESTARTED_ROUND_COUNT = 3  # That many rounds after a brief refusal have the initial backoff.
-_INITIAL_BUDGET_COUNT = 2  # The first attempt and its early retry.
+_INITIAL_BUDGET_COUNT = 6
 _REFILLED_BUDGET_COUNT = 8
-_SILENT_CONNECTION_BUDGET_COUNT = 2  # Further attempts, because an overloaded gateway resets a connection.
-_PROBE_WAIT_COUNT = 4  # Waits of the retry budget before a probe at the main URL. They outlast a backlog.
-_RETRY_URL_PROBE_WAIT_COUNT = 2
+_APP_URL_INDEX = 2  # In the device's ordered list.
 _FREE_PROBE_COUNT = 2
 _MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
 _EXTRA_FAILOVER_ATTEMPT_COUNT = 12
 _BACKOFF_FACTOR = 3
 _UPLOAD_BACKOFF_FACTOR = 1.5  # With a third of the longest backoff, so an ended outage costs seconds.
 _OPENING_PROBE_FACTOR = 4
+_BACKLOG_PROBE_FACTOR = 32  # A surge's backlog would otherwise cause a second overload.
 
 # Device seconds.
 _MAX_SYNC_INTERVAL_SECONDS = 3600.0
@@ -126,6 +127,8 @@ _ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batchin
 _MAX_LIST_AGE_SECONDS = 90.0  # Exceeds the default interval between two syncs.
 _FULL_BATCH_SECONDS = 0.2  # An acknowledgment's delay in a burst, whose uploads must not be sent twice.
 _PROBE_INTERVAL_SECONDS = 5.0, 60.0
+_MAX_SCROLLING_DEFERRAL_SECONDS = 5.0
+_LATE_BACKOFF_SECONDS = 9.0, 13.0  # Before the retry budget's last attempt but one. The last has twice that.
 
 
 class RequestType(IntEnum):
@@ -181,6 +184,7 @@ class _RetryBudget:
     wait_count: int = 0  # Of long waits so far.
     backoff_offset: int = 0  # The `failure_count` from which the backoff grows.
     was_shed: bool = False
+    was_deferred: bool = False
     resume_time: float = math.inf  # The end of the current wait, if the session ends.
 
 
@@ -294,9 +298,11 @@ class Scheduler:
 
     def end_session(self) -> None:
         """Stop the sync timer, and start the quiet period that covers training."""
+        budget = self._syncs.budget
+        is_silent = self._is_budget_limited() and budget.attempt_count <= 2 and not budget.was_deferred
         self.is_in_session = False
-        self._syncs.due_time = min(self._syncs.due_time, self._syncs.budget.resume_time)
-        if self._syncs.budget.wait_count and self.networks.get_status() is UdpStatus.WORKING:
+        self._syncs.due_time = min(self._syncs.due_time, budget.resume_time)
+        if is_silent and self.networks.get_status() is UdpStatus.WORKING:
             self.networks.clear_status()  # Few sessions last until a probe.
             self._free_probe_count = 0  # Until the next session, so that an upload does not probe.
         self.quiet_until = self._get_time_after(self._quiet_seconds)
@@ -360,6 +366,7 @@ class Scheduler:
                     return self._start_round(schedule, due_time, has_ticket, has_slate)
                 if schedule.deadline <= now:
                     self._fail_round(schedule)
+                    now = self._clock.get_monotonic_time()  # A round with open datagrams must start at once.
                 elif attempt := self._continue_round(schedule, due_time, has_ticket, has_slate):
                     return attempt
         return None
@@ -442,10 +449,15 @@ class Scheduler:
             may_continue = attempt.is_first or attempt.route is Route.DATAGRAM
             if may_continue and retry_after_seconds is None and attempt is schedule.last_attempt:
                 schedule.late_time = self._clock.get_monotonic_time()
-        schedule.open_attempts.remove(attempt)
+        schedule.open_attempts = [
+            each for each in schedule.open_attempts if each is not attempt and not each.has_timed_out
+        ]
         self._is_retry_url_rejected |= attempt.uses_retry_url and not attempt.is_late
         if attempt.route is Route.PROBE:  # An overloaded gateway refuses it. Only a dead one is silent.
             self._free_probe_count = 0
+        is_scrolling = self._has_session_sync and self.is_in_session and not self._is_token_refused
+        if retry_after_seconds and is_scrolling and attempt.kind is RequestKind.DELAYED_SYNC:
+            retry_after_seconds = min(retry_after_seconds, _MAX_SCROLLING_DEFERRAL_SECONDS)
         self._record_evidence(schedule, attempt, retry_after_seconds)
         if retry_after_seconds is not None:
             if attempt.route is Route.DATAGRAM and schedule is self._syncs:  # The refusal arrived over UDP.
@@ -457,10 +469,12 @@ class Scheduler:
             self._fail_round(schedule)
 
     def record_isolation(self, attempt: Attempt, gateway_count: int) -> None:
-        """The refusal of `attempt` has `is_isolated`. `gateway_count` is the length of the device's list."""
+        """The refusal of `attempt` has `is_isolated`. The device's list, which it may have extended, has
+        `gateway_count` entries. So an open early retry may have gone to another gateway than its index names.
+        """
         syncs = self._syncs
         if attempt.request_type is RequestType.SYNC and not syncs.failover_end_index:
-            syncs.failover_end_index = attempt.gateway_index + max(gateway_count, _MIN_FAILOVER_ATTEMPT_COUNT)
+            syncs.failover_end_index = syncs.gateway_index + max(gateway_count, _MIN_FAILOVER_ATTEMPT_COUNT)
             syncs.needs_https |= attempt.route is Route.PROBE  # Datagrams may reach no other gateway either.
             syncs.due_time = self._clock.get_monotonic_time()
         self.record_failure(attempt)
@@ -534,7 +548,7 @@ class Scheduler:
                 or not schedule.open_attempts
                 or (is_sync and self._may_retry_early)
             )
-            if is_early_retry or (is_sync and last.route is Route.DATAGRAM and self._has_third_datagram()):
+            if is_early_retry:
                 self._may_retry_early &= not is_sync
                 schedule.gateway_index += 1
                 route = self._select_route(schedule, has_ticket)
@@ -543,11 +557,8 @@ class Scheduler:
                 # It leaves a silent gateway as soon as a datagram's round would.
                 schedule.late_time = self._get_time_after(_DATAGRAM_TIMEOUT_SECONDS)
             is_free = self._free_probe_count > 0 and self.networks.get_status() is not UdpStatus.WORKING
-            wait_count = schedule.budget.wait_count
-            is_postponed = 0 < wait_count < _PROBE_WAIT_COUNT and not (
-                wait_count == _RETRY_URL_PROBE_WAIT_COUNT and self._is_retry_url_usable(last.gateway_index)
-            )
-            is_due = is_sync and self._probe_time <= due_time and not is_postponed
+            is_budget_low = schedule.budget.attempt_count == 1 and self._is_budget_limited()
+            is_due = is_sync and (is_budget_low or self._probe_time <= due_time)
             if last.route is Route.DATAGRAM and (is_free or is_due):
                 self._free_probe_count -= 1
                 self._probe_time = self._draw_probe_time()
@@ -568,8 +579,7 @@ class Scheduler:
             start_time=self._clock.get_monotonic_time(),
             failover=schedule.failover,
         )
-        is_early_probe = route is Route.PROBE and schedule.budget.wait_count == _RETRY_URL_PROBE_WAIT_COUNT
-        if is_early_probe or (route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate)):
+        if route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate):
             self._select_url(attempt)
         schedule.budget.attempt_count -= route is not Route.PROBE
         schedule.state = State.SENT
@@ -583,13 +593,10 @@ class Scheduler:
             self._probe_time = self._draw_probe_time()
         return attempt
 
-    def _is_retry_url_usable(self, gateway_index: int) -> bool:
+    def _select_url(self, attempt: Attempt) -> None:
         """An overloaded retry port is silent, so a quick failure means that something else rejects it."""
         is_verified = self.networks.record.is_retry_url_verified or self._is_retry_url_in_doubt
-        return is_verified and not self._is_retry_url_rejected and self._has_retry_url(gateway_index)
-
-    def _select_url(self, attempt: Attempt) -> None:
-        if self._is_retry_url_usable(attempt.gateway_index):
+        if is_verified and not self._is_retry_url_rejected and self._has_retry_url(attempt.gateway_index):
             attempt.uses_retry_url = self._is_retry_url_in_doubt = True
             self.networks.set_retry_url_verified(False)
         self._is_retry_url_rejected = False
@@ -617,11 +624,11 @@ class Scheduler:
         if retry_after_seconds is None:
             is_slow = attempt.start_time <= self._get_time_after(-_MIN_SHED_SECONDS)
             if is_slow and not attempt.has_part and attempt.route is not Route.DATAGRAM:
-                budget.was_shed = True
+                budget.was_shed, budget.attempt_count = True, 0
             else:
                 budget.attempt_count = _REFILLED_BUDGET_COUNT
         elif retry_after_seconds > _MAX_BRIEF_REFUSAL_SECONDS:
-            budget.attempt_count = 1
+            budget.was_deferred, budget.attempt_count = True, 1
         elif (
             retry_after_seconds > 0
             and schedule is self._syncs
@@ -634,19 +641,12 @@ class Scheduler:
         if schedule.is_in_grace:
             schedule.deadline = self._clock.get_monotonic_time()
 
-    def _is_budget_spent(self) -> bool:
-        syncs = self._syncs
-        is_limited = self._has_slate and not (self._has_session_sync or syncs.failover_end_index)
-        has_silent_connection = not (syncs.budget.was_shed or syncs.budget.wait_count) and any(
-            each.route is not Route.DATAGRAM and not each.uses_retry_url for each in syncs.open_attempts
-        )
-        attempt_count = syncs.budget.attempt_count + has_silent_connection * _SILENT_CONNECTION_BUDGET_COUNT
-        return is_limited and self.is_in_session and attempt_count <= 0
+    def _is_budget_limited(self) -> bool:
+        is_opening = self.is_in_session and not self._has_session_sync
+        return is_opening and self._has_slate and not self._syncs.failover_end_index
 
-    def _has_third_datagram(self) -> bool:
-        budget = self._syncs.budget
-        is_just_spent = self._is_budget_spent() and not (budget.attempt_count or budget.wait_count)
-        return is_just_spent and self.networks.is_answer_old()
+    def _is_budget_spent(self) -> bool:
+        return self._is_budget_limited() and self._syncs.budget.attempt_count <= 0
 
     def _fail_round(self, schedule: _Schedule) -> None:
         if schedule is self._syncs and self._is_budget_spent():
@@ -658,10 +658,19 @@ class Scheduler:
             self._start_budget_wait(schedule)
         for attempt in schedule.open_attempts:
             attempt.has_timed_out = True
+        # A gateway that has stalled answers the first datagrams first, so they stay open in the next round.
+        is_continued = (
+            self._advance_to_now(schedule) and schedule is self._syncs and self._is_needed(schedule)
+        )
+        is_continued &= self._is_budget_limited()
+        kept = [each for each in schedule.open_attempts if each.route is Route.DATAGRAM and not each.has_part]
         self._end_round(schedule)
-        self._advance_to_now(schedule)
+        schedule.open_attempts = kept if is_continued else []
         schedule.failure_count += not (schedule.failure_count and schedule.skips_backoff)
         schedule.gateway_index += 1
+        is_overloaded = schedule.budget.was_shed or schedule.budget.was_deferred
+        if is_overloaded and schedule is self._syncs and not schedule.failover_end_index:
+            schedule.gateway_index += schedule.gateway_index == _APP_URL_INDEX
         is_upload = schedule.request_type is RequestType.UPLOAD
         max_round_count = MAX_UPLOAD_ROUND_COUNT if is_upload else MAX_BACKGROUND_ROUND_COUNT
         if is_upload and self._syncs.budget.wait_count:
@@ -676,7 +685,7 @@ class Scheduler:
         if budget.was_shed:
             is_in_doubt = self._is_retry_url_in_doubt and budget.wait_count == 1
             max_seconds = _FIRST_BUDGET_WAIT_SECONDS if is_in_doubt else _MAX_BUDGET_WAIT_SECONDS
-        now = self._clock.get_monotonic_time()
+        now = self._get_time_after(-_GRACE_SECONDS * (schedule.is_in_grace and not budget.was_shed))
         seconds = self._random.uniform(_MIN_BUDGET_WAIT_SECONDS, max_seconds)
         budget.resume_time = max(schedule.due_time, now + _MIN_BUDGET_WAIT_SECONDS)
         schedule.due_time = max(schedule.due_time, now + seconds)
@@ -693,6 +702,7 @@ class Scheduler:
         is_main_url_round = schedule.failure_count % _MAIN_URL_ROUND_INTERVAL == 0 or (
             wait_count > 0 and wait_count % 2 == 0
         )
+        is_main_url_round |= schedule.budget.attempt_count == 3 and self._is_budget_limited()
         return schedule is self._syncs and not (is_main_url_round or has_priority)
 
     def _select_route(self, schedule: _Schedule, has_ticket: bool) -> Route:
@@ -743,12 +753,21 @@ class Scheduler:
         elif schedule is self._syncs and not (has_slate or is_shed):
             max_seconds = _MAX_FIRST_SLATE_BACKOFF_SECONDS
         exponent = min(max(schedule.failure_count - schedule.budget.backoff_offset, 0), 16)
+        if schedule is self._syncs and self._is_budget_limited():
+            if (attempt_count := schedule.budget.attempt_count) in (2, 3):
+                return self._get_time_after(
+                    (4 - attempt_count) * self._random.uniform(*_LATE_BACKOFF_SECONDS)
+                )
+            exponent *= attempt_count > 1  # Otherwise a long wait follows this round.
         seconds = self._initial_backoff_seconds * factor**exponent
         return self._get_time_after(min(seconds, max_seconds) * self._random.uniform(1 / _BACKOFF_FACTOR, 1))
 
     def _draw_probe_time(self) -> float:
         """Overload rarely silences a device in mid-session, so that one probes sooner."""
         factor = 1 if self._has_session_sync else _OPENING_PROBE_FACTOR
+        budget = self._syncs.budget
+        if self._is_budget_limited() and (budget.was_shed or budget.was_deferred or not budget.wait_count):
+            factor = _BACKLOG_PROBE_FACTOR
         return self._get_time_after(factor * self._random.uniform(*_PROBE_INTERVAL_SECONDS))
 
     def _advance_to_now(self, schedule: _Schedule) -> bool:

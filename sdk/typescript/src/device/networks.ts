@@ -15,7 +15,6 @@ import {
 const MAX_NETWORK_COUNT = 8;
 const DEFAULT_ROUND_TRIP_SECONDS = 0.25;
 const WORKING_SECONDS = 2 * 86400;
-const OLD_ANSWER_SECONDS = 12 * 3600; // An autoscaler may have replaced most gateways since.
 const MIN_BLOCKED_SECONDS = 300;
 const MAX_BLOCKED_SECONDS = 86400;
 const FIRST_CHECK_DELAY_SECONDS = 3600; // An installation that is used only once costs no handshake.
@@ -56,15 +55,11 @@ export class NetworkHistory {
     this.record.roundTripSeconds = ((this.record.roundTripSeconds ?? seconds) + seconds) / 2;
   }
 
-  getStatus(workingSeconds = WORKING_SECONDS): "unknown" | "working" | "blocked" {
+  getStatus(): "unknown" | "working" | "blocked" {
     const { unixTime = -Infinity, blockedSeconds = 0 } = this.findObservation() ?? {};
-    if (Math.abs(this.clock.getUnixTime() - unixTime) >= (blockedSeconds || workingSeconds)) return "unknown";
+    if (Math.abs(this.clock.getUnixTime() - unixTime) >= (blockedSeconds || WORKING_SECONDS))
+      return "unknown";
     return blockedSeconds ? "blocked" : "working";
-  }
-
-  /** Return whether the status is "working", but no datagram was answered for OLD_ANSWER_SECONDS. */
-  isAnswerOld(): boolean {
-    return this.getStatus() !== this.getStatus(OLD_ANSWER_SECONDS);
   }
 
   recordAnswer(): void {

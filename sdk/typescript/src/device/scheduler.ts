@@ -17,11 +17,9 @@ const MAIN_URL_ROUND_INTERVAL = 16; // A sync's rounds that avoid the retry URL,
 const PRIORITY_ROUND_COUNT = 3; // A scrolling device keeps its priority in these first rounds.
 const MAX_RESTART_ROUND_COUNT = 8; // In later rounds, no refusal restarts the backoff.
 const RESTARTED_ROUND_COUNT = 3; // That many rounds after a brief refusal have the initial backoff.
-const INITIAL_BUDGET_COUNT = 2; // The first attempt and its early retry.
+const INITIAL_BUDGET_COUNT = 6;
 const REFILLED_BUDGET_COUNT = 8;
-const SILENT_CONNECTION_BUDGET_COUNT = 2; // Further attempts, because an overloaded gateway resets a connection.
-const PROBE_WAIT_COUNT = 4; // Waits of the retry budget before a probe at the main URL. They outlast a backlog.
-const RETRY_URL_PROBE_WAIT_COUNT = 2;
+const APP_URL_INDEX = 2; // In the device's ordered list.
 const FREE_PROBE_COUNT = 2;
 const MIN_FAILOVER_ATTEMPT_COUNT = 3; // One URL may lead to several nodes.
 const EXTRA_FAILOVER_ATTEMPT_COUNT = 12;
@@ -30,6 +28,7 @@ const FAILOVER_COMPLETE = 0x200;
 const BACKOFF_FACTOR = 3;
 const UPLOAD_BACKOFF_FACTOR = 1.5; // With a third of the longest backoff, so an ended outage costs seconds.
 const OPENING_PROBE_FACTOR = 4;
+const BACKLOG_PROBE_FACTOR = 32; // A surge's backlog would otherwise cause a second overload.
 const MAX_SYNC_INTERVAL_SECONDS = 3600;
 const TOKEN_RETRY_SECONDS = 60;
 const MAX_LIST_AGE_SECONDS = 90; // Exceeds the default interval between two syncs.
@@ -50,6 +49,8 @@ const MAX_BRIEF_REFUSAL_SECONDS = 2;
 const MIN_SHED_SECONDS = 0.9; // A gateway holds a connection for 1 s before it sheds it.
 const ACKNOWLEDGMENT_SECONDS = 1; // How much longer an upload may take, for batching and replication.
 const FULL_BATCH_SECONDS = 0.2; // An acknowledgment's delay in a burst, whose uploads must not be sent twice.
+const MAX_SCROLLING_DEFERRAL_SECONDS = 5;
+const LATE_BACKOFF_SECONDS = [9, 13] as const; // Before the retry budget's last attempt but one. The last has twice that.
 const PROBE_INTERVAL_SECONDS = [5, 60] as const;
 
 export const REQUEST_TYPES = ["sync", "upload", "pack"] as const;
@@ -70,6 +71,7 @@ export interface Attempt {
   usesRetryUrl: boolean; // In a request's first attempt, it is a check of that URL.
   hasOldList?: boolean; // Only in the first attempt of an upload.
   isLate?: boolean;
+  hasTimedOut?: boolean;
   hasPart?: boolean; // Of its response, as opposed to a request to validate the address.
   isTimely?: boolean; // Undefined until its response starts.
   retransmissionCount: number;
@@ -111,6 +113,7 @@ class Schedule {
   waitCount = 0; // Of long waits so far.
   backoffOffset = 0; // The `failureCount` from which the backoff grows.
   wasShed = false;
+  wasDeferred = false;
   resumeTime = Infinity; // The end of the current wait, if the session ends.
 
   constructor(readonly requestType: RequestType) {}
@@ -135,7 +138,8 @@ class Schedule {
 
   clearFailures(): void {
     this.failureCount = this.waitCount = this.backoffOffset = 0;
-    [this.budgetCount, this.wasShed, this.resumeTime] = [INITIAL_BUDGET_COUNT, false, Infinity];
+    this.wasShed = this.wasDeferred = false;
+    [this.budgetCount, this.resumeTime] = [INITIAL_BUDGET_COUNT, Infinity];
   }
 
   endRound(): void {
@@ -216,9 +220,10 @@ export class Scheduler {
 
   /** Stop the sync timer, and start the quiet period that covers training. */
   endSession(): void {
+    const isSilent = this.getBudgetCount(this.syncs) <= 2 && !this.syncs.wasDeferred;
     this.isInSession = false;
     this.syncs.dueTime = Math.min(this.syncs.dueTime, this.syncs.resumeTime);
-    if (this.syncs.waitCount && this.networks.getStatus() === "working") {
+    if (isSilent && this.networks.getStatus() === "working") {
       this.networks.clearStatus(); // Few sessions last until a probe.
       this.freeProbeCount = 0; // Until the next session, so that an upload does not probe.
     }
@@ -280,7 +285,7 @@ export class Scheduler {
 
   /** Apply the timeouts that have expired, and return an attempt to transmit now. */
   poll(input: PollInput): Attempt | undefined {
-    const now = this.getTimeAfter(0);
+    let now = this.getTimeAfter(0);
     this.hasSlate = input.hasSlate;
     for (const schedule of this.schedules) {
       for (let dueTime; (dueTime = Math.max(this.getEventTime(schedule), this.quietUntil)) <= now;) {
@@ -289,8 +294,10 @@ export class Scheduler {
           schedule.dueTime = schedule.skipsBackoff ? now : schedule.deadline;
           return this.startRound(schedule, input);
         }
-        if (schedule.deadline <= now) this.failRound(schedule);
-        else {
+        if (schedule.deadline <= now) {
+          this.failRound(schedule);
+          now = this.getTimeAfter(0); // A round with open datagrams must start at once.
+        } else {
           const attempt = this.continueRound(schedule, dueTime, input);
           if (attempt) return attempt;
         }
@@ -386,9 +393,12 @@ export class Scheduler {
         (isFirst(attempt) || attempt.route === "datagram");
       [schedule.state, schedule.lateTime] = ["sent", mayContinue ? this.getTimeAfter(0) : Infinity];
     }
-    schedule.openAttempts = schedule.openAttempts.filter((each) => each !== attempt);
+    schedule.openAttempts = schedule.openAttempts.filter((each) => each !== attempt && !each.hasTimedOut);
     this.isRetryUrlRejected ||= attempt.usesRetryUrl && !attempt.isLate;
     if (attempt.route === "probe") this.freeProbeCount = 0; // An overloaded gateway refuses it. Only a dead one is silent.
+    const isScrolling = this.hasSessionSync && this.isInSession && !this.isTokenRefused;
+    if (isScrolling && attempt.kind === RequestKind.delayedSync)
+      retryAfterSeconds &&= Math.min(retryAfterSeconds, MAX_SCROLLING_DEFERRAL_SECONDS);
     this.recordEvidence(schedule, attempt, retryAfterSeconds);
     if (retryAfterSeconds !== undefined) {
       if (attempt.route === "datagram" && schedule === this.syncs) this.probeTime = Infinity; // UDP works.
@@ -403,7 +413,7 @@ export class Scheduler {
   recordIsolation(attempt: Attempt, gatewayCount: number): void {
     const { syncs } = this;
     if (attempt.requestType === "sync" && !syncs.failoverEndIndex) {
-      syncs.failoverEndIndex = attempt.gatewayIndex + Math.max(gatewayCount, MIN_FAILOVER_ATTEMPT_COUNT);
+      syncs.failoverEndIndex = syncs.gatewayIndex + Math.max(gatewayCount, MIN_FAILOVER_ATTEMPT_COUNT);
       syncs.needsHttps ||= attempt.route === "probe"; // Datagrams may reach no other gateway either.
       syncs.dueTime = this.getTimeAfter(0);
     }
@@ -472,7 +482,7 @@ export class Scheduler {
           last.hasOldList ||
           openAttempts.length === 0 ||
           (isSync && this.mayRetryEarly));
-      if (isEarlyRetry || (isSync && last.route === "datagram" && this.hasThirdDatagram())) {
+      if (isEarlyRetry) {
         if (isSync) this.mayRetryEarly = false;
         schedule.gatewayIndex++;
         return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
@@ -481,11 +491,8 @@ export class Scheduler {
       if (isFirst(last) && isSync && last.route === "https")
         schedule.lateTime = this.getTimeAfter(DATAGRAM_TIMEOUT_SECONDS);
       const isFree = this.freeProbeCount > 0 && this.networks.getStatus() !== "working";
-      const isPostponed =
-        schedule.waitCount &&
-        schedule.waitCount < PROBE_WAIT_COUNT &&
-        !(schedule.waitCount === RETRY_URL_PROBE_WAIT_COUNT && this.isRetryUrlUsable(last.gatewayIndex));
-      if (last.route === "datagram" && (isFree || (isSync && this.probeTime <= dueTime && !isPostponed))) {
+      const isDue = this.probeTime <= dueTime || this.getBudgetCount(schedule) === 1;
+      if (last.route === "datagram" && (isFree || (isSync && isDue))) {
         this.freeProbeCount--;
         this.probeTime = this.drawProbeTime();
         return this.startAttempt(schedule, "probe", input);
@@ -499,7 +506,6 @@ export class Scheduler {
     const { requestType, gatewayIndex, failureCount, failover, lastAttempt } = schedule;
     const [kind, startTime] = [this.getKind(schedule, input), this.getTimeAfter(0)];
     const index = lastAttempt ? lastAttempt.index + 1 : 0;
-    const isEarlyProbe = route === "probe" && schedule.waitCount === RETRY_URL_PROBE_WAIT_COUNT;
     const position = { gatewayIndex, failureCount, index };
     const attempt = {
       requestType,
@@ -509,8 +515,7 @@ export class Scheduler {
       startTime,
       failover,
       usesRetryUrl:
-        (isEarlyProbe || (route !== "datagram" && this.isBacklog(schedule, input))) &&
-        this.selectRetryUrl(gatewayIndex),
+        route !== "datagram" && this.isBacklog(schedule, input) && this.selectRetryUrl(gatewayIndex),
       retransmissionCount: 0,
       timeoutCount: 0,
     };
@@ -527,13 +532,9 @@ export class Scheduler {
   }
 
   /** An overloaded retry port is silent, so a quick failure means that something else rejects it. */
-  private isRetryUrlUsable(gatewayIndex: number): boolean {
-    const isVerified = this.networks.record.isRetryUrlVerified || this.isRetryUrlInDoubt;
-    return isVerified && !this.isRetryUrlRejected && this.hasRetryUrl(gatewayIndex);
-  }
-
   private selectRetryUrl(gatewayIndex: number): boolean {
-    const isSelected = this.isRetryUrlUsable(gatewayIndex);
+    const isVerified = this.networks.record.isRetryUrlVerified || this.isRetryUrlInDoubt;
+    const isSelected = isVerified && !this.isRetryUrlRejected && this.hasRetryUrl(gatewayIndex);
     if (isSelected) [this.networks.record.isRetryUrlVerified, this.isRetryUrlInDoubt] = [false, true];
     this.isRetryUrlRejected = false;
     return isSelected;
@@ -554,9 +555,11 @@ export class Scheduler {
   private recordEvidence(schedule: Schedule, attempt: Attempt, retryAfterSeconds?: number): void {
     if (retryAfterSeconds === undefined) {
       const isSlow = attempt.startTime <= this.getTimeAfter(-MIN_SHED_SECONDS);
-      if (isSlow && !attempt.hasPart && attempt.route !== "datagram") schedule.wasShed = true;
+      if (isSlow && !attempt.hasPart && attempt.route !== "datagram")
+        [schedule.wasShed, schedule.budgetCount] = [true, 0];
       else schedule.budgetCount = REFILLED_BUDGET_COUNT;
-    } else if (retryAfterSeconds > MAX_BRIEF_REFUSAL_SECONDS) schedule.budgetCount = 1;
+    } else if (retryAfterSeconds > MAX_BRIEF_REFUSAL_SECONDS)
+      [schedule.wasDeferred, schedule.budgetCount] = [true, 1];
     else if (
       retryAfterSeconds > 0 &&
       schedule === this.syncs &&
@@ -570,22 +573,14 @@ export class Scheduler {
     if (schedule.isInGrace) schedule.deadline = this.getTimeAfter(0);
   }
 
-  private isBudgetSpent(): boolean {
-    const isLimited = this.hasSlate && !(this.hasSessionSync || this.syncs.failoverEndIndex);
-    const hasSilentConnection =
-      !(this.syncs.wasShed || this.syncs.waitCount) &&
-      this.syncs.openAttempts.some((each) => each.route !== "datagram" && !each.usesRetryUrl);
-    const budgetCount = this.syncs.budgetCount + (hasSilentConnection ? SILENT_CONNECTION_BUDGET_COUNT : 0);
-    return isLimited && this.isInSession && budgetCount <= 0;
-  }
-
-  private hasThirdDatagram(): boolean {
-    const isJustSpent = this.isBudgetSpent() && !(this.syncs.budgetCount || this.syncs.waitCount);
-    return isJustSpent && this.networks.isAnswerOld();
+  /** Return the attempts that remain before a long wait. Only a session's first sync has a limit. */
+  private getBudgetCount(schedule: Schedule): number {
+    const isOpening = schedule === this.syncs && this.isInSession && !this.hasSessionSync;
+    return isOpening && this.hasSlate && !schedule.failoverEndIndex ? schedule.budgetCount : Infinity;
   }
 
   private failRound(schedule: Schedule): void {
-    if (schedule === this.syncs && this.isBudgetSpent()) {
+    if (this.getBudgetCount(schedule) <= 0) {
       if (schedule.openAttempts.some((each) => !each.usesRetryUrl) && !schedule.isInGrace) {
         [schedule.state, schedule.isInGrace] = ["sent", true];
         [schedule.lateTime, schedule.deadline] = [Infinity, this.getTimeAfter(GRACE_SECONDS)];
@@ -593,10 +588,19 @@ export class Scheduler {
       }
       this.startBudgetWait(schedule);
     }
+    // A gateway that has stalled answers the first datagrams first, so they stay open in the next round.
+    const isContinued =
+      this.advanceToNow(schedule) && this.isNeeded(schedule) && this.getBudgetCount(schedule) < Infinity;
+    const kept = schedule.openAttempts.filter(
+      (each) => isContinued && each.route === "datagram" && !each.hasPart,
+    );
+    for (const attempt of kept) attempt.hasTimedOut = true;
     schedule.endRound();
-    this.advanceToNow(schedule);
+    schedule.openAttempts = kept;
     if (!(schedule.failureCount && schedule.skipsBackoff)) schedule.failureCount++;
-    schedule.gatewayIndex++;
+    const isOverloaded = (schedule.wasShed || schedule.wasDeferred) && !schedule.failoverEndIndex;
+    if (++schedule.gatewayIndex === APP_URL_INDEX && isOverloaded && schedule === this.syncs)
+      schedule.gatewayIndex++;
     // The next successful sync requests an upload again.
     const uploadRoundCount = this.syncs.waitCount ? 1 : MAX_UPLOAD_ROUND_COUNT;
     const maxRoundCount = schedule.requestType === "upload" ? uploadRoundCount : MAX_BACKGROUND_ROUND_COUNT;
@@ -611,8 +615,9 @@ export class Scheduler {
         : MAX_BUDGET_WAIT_SECONDS
       : Math.min(FIRST_BUDGET_WAIT_SECONDS * 2 ** schedule.waitCount, MAX_BUDGET_WAIT_SECONDS);
     const seconds = this.drawBetween(MIN_BUDGET_WAIT_SECONDS, maxSeconds);
-    schedule.resumeTime = Math.max(schedule.dueTime, this.getTimeAfter(MIN_BUDGET_WAIT_SECONDS));
-    schedule.dueTime = Math.max(schedule.dueTime, this.getTimeAfter(seconds));
+    const now = this.getTimeAfter(schedule.isInGrace && !schedule.wasShed ? -GRACE_SECONDS : 0);
+    schedule.resumeTime = Math.max(schedule.dueTime, now + MIN_BUDGET_WAIT_SECONDS);
+    schedule.dueTime = Math.max(schedule.dueTime, now + seconds);
     schedule.waitCount++;
     [schedule.budgetCount, schedule.backoffOffset] = [1, schedule.failureCount + 1];
   }
@@ -621,6 +626,7 @@ export class Scheduler {
   private isBacklog(schedule: Schedule, { hasSlate }: PollInput): boolean {
     const { failureCount, requestType, waitCount } = schedule;
     if (failureCount % MAIN_URL_ROUND_INTERVAL === 0 || (waitCount && waitCount % 2 === 0)) return false;
+    if (this.getBudgetCount(schedule) === 3) return false;
     if (requestType === "upload") return failureCount < MAX_UPLOAD_ROUND_COUNT; // Each later round follows a successful sync.
     const isUrgent = !hasSlate || (this.hasSessionSync && this.isInSession);
     return requestType === "sync" && (!isUrgent || schedule.hasYieldedPriority);
@@ -671,14 +677,20 @@ export class Scheduler {
     if (schedule.requestType === "upload")
       [factor, maxSeconds] = [UPLOAD_BACKOFF_FACTOR, maxSeconds / BACKOFF_FACTOR];
     else if (schedule === this.syncs && !(hasSlate || isShed)) maxSeconds = MAX_FIRST_SLATE_BACKOFF_SECONDS;
-    const exponent = Math.max(schedule.failureCount - schedule.backoffOffset, 0);
+    const budgetCount = this.getBudgetCount(schedule);
+    if (budgetCount === 2 || budgetCount === 3)
+      return this.getTimeAfter((4 - budgetCount) * this.drawBetween(...LATE_BACKOFF_SECONDS));
+    const exponent = budgetCount > 1 ? Math.max(schedule.failureCount - schedule.backoffOffset, 0) : 0;
     const seconds = Math.min(initialBackoffSeconds * factor ** exponent, maxSeconds);
     return this.getTimeAfter(seconds * this.drawBetween(1 / BACKOFF_FACTOR, 1));
   }
 
   /** Overload rarely silences a device in mid-session, so that one probes sooner. */
   private drawProbeTime(): number {
-    const factor = this.hasSessionSync ? 1 : OPENING_PROBE_FACTOR;
+    const { syncs } = this;
+    const isBacklog =
+      this.getBudgetCount(syncs) < Infinity && (syncs.wasShed || syncs.wasDeferred || !syncs.waitCount);
+    const factor = isBacklog ? BACKLOG_PROBE_FACTOR : this.hasSessionSync ? 1 : OPENING_PROBE_FACTOR;
     return this.getTimeAfter(factor * this.drawBetween(...PROBE_INTERVAL_SECONDS));
   }
 

@@ -76,6 +76,12 @@ def _decrypt_request(endpoint: Endpoint, exchange: Fields, datagram: Span) -> in
 
 
 @kernel
+def _write_refusal(endpoint: Endpoint, exchange: Fields) -> None:
+    set_span(endpoint.message, endpoint.refusal, 0, endpoint.refusal.length)
+    write_short_response(endpoint, exchange, ResponseStatus.REFUSED)
+
+
+@kernel
 def _screen_request(
     endpoint: Endpoint, exchange: Fields, validates_first: bool, drops_new_addresses: bool
 ) -> int:
@@ -97,6 +103,8 @@ def _screen_request(
         return Result.REPAIRED.value
     if validates_first and not is_validated and expects_long_response(exchange):
         if drops_new_addresses and not sealer.validates_port:  # Otherwise, nearly every address is new.
+            if endpoint.refusal.length:
+                _write_refusal(endpoint, exchange)
             return Result.UNVALIDATED.value
         write_retry(endpoint, exchange)
         return Result.NEW_ADDRESS.value
@@ -165,11 +173,10 @@ def seal_answers(endpoint: Endpoint, table: Jobs) -> None:
 @entry_point
 def seal_refusals(endpoint: Endpoint, table: Jobs) -> None:
     """Answer every job with `endpoint.refusal`."""
-    set_span(endpoint.message, endpoint.refusal, 0, endpoint.refusal.length)
     while endpoint.next_index < table.job_count:
         exchange = view_array(endpoint.exchanges, EXCHANGE)[endpoint.next_index]
         endpoint.next_index += 1
-        write_short_response(endpoint, exchange, ResponseStatus.REFUSED)
+        _write_refusal(endpoint, exchange)
         endpoint.result_counts[Result.DEFERRED.value] += 1
 
 

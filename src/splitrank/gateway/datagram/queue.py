@@ -30,7 +30,7 @@ RING_LENGTH = 4096
 _UPLOAD, _DELAYED_SYNC = int(RequestKind.UPLOAD), int(RequestKind.DELAYED_SYNC)
 _OPENING_SYNC = int(RequestKind.OPENING_SYNC)
 _KIND_COUNT = len(RequestKind)
-# Its device accepts an answer for 10 s, and then waits for 30 s or more. See journal/retry-budget.md.
+# A stall's backlog is served, because its devices' later attempts have a lower priority.
 _OPENING_EXPIRY_SECONDS = 4.0
 
 PACKET = define_record("length", arrival_time="f8", route=ROUTE)
@@ -38,6 +38,7 @@ QUEUE = define_record(
     "taken_count",
     "invalid_count",
     "max_dropped_kind",  # Since the last `_drop_packets`.
+    "unserved_opening_count",  # Added minus served, since the last `collect_unserved_count`.
     "first_source",  # Identifies the sender of the first taken packet.
     starts=(INT64, _KIND_COUNT),
     lengths=(INT64, _KIND_COUNT),
@@ -87,6 +88,7 @@ def _append_packet(queue: Queue, kind: int, route: Fields, datagram: Span, now: 
     packet.length, packet.arrival_time, packet.route = datagram.length, now, route
     copy_bytes(queue.datagrams, slot * MAX_DATAGRAM_BYTES, datagram, 0, datagram.length)
     queue.lengths[kind] += 1
+    queue.unserved_opening_count += kind == _OPENING_SYNC
 
 
 @kernel
@@ -143,6 +145,7 @@ def _take_kind(queue: Queue, kind: int, limit: int, now: float) -> float:
     queue_delay = 0.0
     while queue.lengths[kind] and queue.taken_count < min(limit, MAX_JOB_COUNT):
         packet = _take_packet(queue, kind, select_queue_end(_get_oldest_delay(queue, kind, now)) < 0)
+        queue.unserved_opening_count -= kind == _OPENING_SYNC
         if now - packet.arrival_time <= DATAGRAM_EXPIRY_SECONDS:  # Older ones get only spare time.
             queue_delay = max(queue_delay, now - packet.arrival_time)
     return queue_delay
@@ -166,10 +169,10 @@ def _take_packets(
 
 
 @entry_point
-def _take_excess_packets(queue: Queue, max_count: int, kept_count: int) -> int:
+def _take_excess_packets(queue: Queue, kind: int, max_count: int, kept_count: int) -> int:
     queue.taken_count = 0
-    while queue.lengths[_DELAYED_SYNC] > kept_count and queue.taken_count < max_count:
-        _take_packet(queue, _DELAYED_SYNC, True)
+    while queue.lengths[kind] > kept_count and queue.taken_count < max_count:
+        _take_packet(queue, kind, False)
     return int(queue.taken_count)
 
 
@@ -189,6 +192,7 @@ class PacketQueue:
         self._lengths = self.record.view_field("lengths")[:_KIND_COUNT]
         self._urgent_lengths = self._lengths[_DELAYED_SYNC + 1 :]
         self._taken_count = self.record.view_field("taken_count")
+        self._unserved_opening_count = self.record.view_field("unserved_opening_count")
         self._first_source = self.record.view_field("first_source")
 
     def __bool__(self) -> bool:
@@ -220,9 +224,14 @@ class PacketQueue:
             self.record, now, budget.datagram_count, budget.background_count, budget.delayed_sync_count
         )
 
-    def take_excess_packets(self, max_count: int, budget: RoundBudget) -> int:
-        """Select the newest delayed syncs, but leave a few for the next round. Return their number."""
-        return _take_excess_packets(self.record, max_count, budget.kept_delayed_count)
+    def take_excess_packets(self, kind: RequestKind, max_count: int, budget: RoundBudget) -> int:
+        """Select the oldest syncs of `kind`, but leave a few for the next round. Return their number."""
+        return _take_excess_packets(self.record, int(kind), max_count, budget.kept_sync_count)
+
+    def collect_unserved_count(self) -> int:
+        """Return how many more opening syncs were added than served since the last call."""
+        count, self._unserved_opening_count[0] = int(self._unserved_opening_count[0]), 0
+        return count
 
     def collect_counts(self) -> None:
         labels = [kind.name.lower() for kind in RequestKind]
