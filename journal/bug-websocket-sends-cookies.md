@@ -21,3 +21,7 @@ The cost is unclear. A session over a WebSocket took [1.2 to 1.6 times less gate
 **What remains:** on iOS, React Native's `RCTHTTPRequestHandler` adds the target's cookies to each redirected request, even with
 `withCredentials` off, and JavaScript can neither see nor refuse that redirect. Expo 57 replaces the global `fetch` with its own,
 so the React Native package does not use that handler. This is from their source; nothing ran on a phone. The Python SDK has no cookie store.
+
+**Why neither has a fix in the SDK.** The WebSocket standard fixes the handshake's credentials mode at "include", and the constructor takes only a URL and subprotocols. A gateway could report a cookie, but only after it has
+received it. Only removing `allowsWebSocket` ends that leak, for apps that set it on a host with cookies. On iOS, the redirect happens before JavaScript gets any event of the request, so only another HTTP client prevents it.
+This is by reading, and nothing was built.

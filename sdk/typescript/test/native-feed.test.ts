@@ -37,3 +37,26 @@ test("a surface that was scrolled to its end has tiles after a restart", async (
   feed.restart();
   expect(tiles).toHaveLength(2);
 });
+
+test("a home feed that has shown every item has each once more after a restart, or in a new list", async () => {
+  const { feed, tiles, scrollToEnd } = await openFeed();
+  const rowCount = 5;
+  feed.hideItem(tiles[0].itemId);
+  const itemCount = 1 + phone.device.getNextTiles(100_000).length;
+  feed.restart();
+  for (let index = 0; index < rowCount; index++) scrollToEnd();
+  expect(tiles).toHaveLength(2 + rowCount);
+  const itemIds = [...tiles, ...phone.device.getNextTiles(100_000)].map(({ itemId }) => itemId);
+  expect([itemIds.length, new Set(itemIds).size]).toEqual([itemCount, itemCount]);
+  expect((await openFeed()).tiles).toHaveLength(2);
+});
+
+test("a home feed that is restarted one item before its end shows no item twice", async () => {
+  const { feed, tiles } = await openFeed();
+  const itemCount = 2 + phone.device.getNextTiles(100_000).length;
+  feed.restart();
+  phone.device.getNextTiles(itemCount - 3);
+  feed.restart();
+  const itemIds = [...tiles, ...phone.device.getNextTiles(100_000)].map(({ itemId }) => itemId);
+  expect([tiles.length, itemIds.length, new Set(itemIds).size]).toEqual([2, itemCount, itemCount]);
+});

@@ -174,6 +174,11 @@ export class Device {
     this.client.feed.invalidateTiles();
   }
 
+  /** For a `TileList` that was cleared, and has reached the end of the session's items. */
+  allowRepeats(keptTiles: readonly Tile[]): void {
+    this.client.feed.allowRepeats(keptTiles);
+  }
+
   /** For the native hosts. A tile's `preview` then says only whether there is one, which the result reads. */
   detachPreviews(): (imageUrl: string) => Uint8Array | undefined {
     const { previews } = this.client.state.images;

@@ -23,6 +23,7 @@ export class TileList {
   private checkCount = 0;
   private lastCount = 0;
   private missingCount = 0;
+  private mayRepeat = false;
   private refreshTimer?: ReturnType<typeof setTimeout>;
   private readonly saleTimer = setInterval(() => this.checkSales(), SALE_CHECK_INTERVAL_MS);
   private readonly unsubscribe: () => void;
@@ -37,9 +38,13 @@ export class TileList {
 
   /** Append the next `count` tiles. Those that the device lacks follow a sync. */
   appendTiles(count: number): void {
-    const added = this.source
-      .getNextTiles(count, this.tiles)
-      .map((tile) => ({ ...tile, key: `${this.nextKey++}` }));
+    const next = this.source.getNextTiles(count, this.tiles);
+    if (next.length < count && this.mayRepeat && this.source === this.device) {
+      this.mayRepeat = false;
+      this.device.allowRepeats([...this.tiles, ...next]);
+      next.push(...this.device.getNextTiles(count - next.length));
+    }
+    const added = next.map((tile) => ({ ...tile, key: `${this.nextKey++}` }));
     this.lastCount = count;
     this.missingCount = count - added.length;
     if (added.length > 0) this.setTiles([...this.tiles, ...added]);
@@ -51,7 +56,9 @@ export class TileList {
     this.setTiles(this.tiles.filter((tile) => tile.itemId !== itemId));
   }
 
+  /** Once the session has no other items, the home feed may then repeat the tiles from before this call. */
   clear(): void {
+    this.mayRepeat = true;
     this.missingCount = 0;
     this.setTiles([]);
   }
