@@ -65,8 +65,18 @@ async def site(tmp_path_factory):
 
 @pytest.mark.parametrize(
     ("options", "expected_paths"),
-    [({}, set()), ({"allowsWebSocket": True}, {"/v2/session"})],
-    ids=["default", "websocket"],
+    [
+        ({}, set()),
+        ({"allowsWebSocket": True}, {"/v2/session"}),
+        pytest.param(
+            {"allowsWebSocket": True},
+            set(),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a handshake always has cookies"
+            ),
+        ),
+    ],
+    ids=["default", "websocket", "private websocket"],
 )
 async def test_only_an_allowed_websocket_carries_cookies(site, tmp_path, options, expected_paths):
     url, cluster, operator = site
