@@ -5,7 +5,7 @@ A silent gateway also made the estimate too short. With the app's URL at an isol
 So did an idle isolated gateway, whose first refusal takes 2 s. Without either delay, none did.
 
 **Choice.** An isolated gateway's refusal has `is_isolated`. The device then tries its gateways without backoff, and says in each request whether it has tried them all.
-For such a request, that replaces the estimate. The gateway still requires a repetition, and five attempts behind a load balancer. Only responses and timeouts drive this, so no time depends on behaviour.
+For such a request, that replaces the estimate. Behind a load balancer, [a failover has more attempts](bug-balancer-delays-failover.md). Only responses and timeouts drive this, so no time depends on behaviour.
 
 On one host, three store nodes were killed beside three gateway nodes, with devices of the Python SDK. One run each:
 

@@ -59,10 +59,29 @@ def test_isolated_node_answers_soon_and_only_if_no_gateway_is_current(tmp_path, 
         assert seconds == 0 or any(each.startswith(("silent", "proxied")) for each in names), names
 
 
-def test_three_isolated_nodes_behind_a_load_balancer_cost_no_backoff(tmp_path):
-    names = [f"isolated-{index}" for index in range(3)]
-    tables = {each: RedirectionTable(tmp_path / each, has_load_balancer=True) for each in names}
-    assert run_sync(names, tables) == (names[0], 0)
+@pytest.mark.parametrize(("node_count", "current_count"), [(3, 0), (8, 0), (100, 0), (3, 2)])
+def test_isolated_nodes_behind_a_load_balancer_cost_no_backoff(tmp_path, node_count, current_count):
+    """Each attempt reaches a random node. A current one answers at once, and an isolated one the eighth."""
+    rng, phone, paths = (
+        Random(node_count),
+        VirtualPhone(),
+        [tmp_path / str(each) for each in range(node_count)],
+    )
+    tables = [RedirectionTable(path, has_load_balancer=True) for path in paths[current_count:]]
+    refusal = 503, msgspec.json.encode(IsolationError("refused", is_balanced=True).refusal)
+    serve_request, attempts = phone.answer, []
+
+    def answer_request(path, body):
+        attempts.append(index := rng.randrange(node_count) - current_count)
+        level = decode_request(body, SyncRequest).protocol_level
+        is_answered = index < 0 or tables[index].admit_sync(bytes(16), 0, level=level)
+        return serve_request(path, body) if is_answered else refusal
+
+    phone.answer = answer_request
+    phone.device.request_sync()
+    phone.run_for(0)
+    assert phone.device.client.cache.state.slate_counter == 1
+    assert attempts[-1] < 0 if current_count else len(attempts) == 8
 
 
 def test_gateways_that_always_refuse_get_a_bounded_number_of_attempts_without_backoff():

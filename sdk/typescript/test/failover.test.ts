@@ -32,3 +32,12 @@ test("a failover includes the store nodes that an isolated gateway names", async
   expect(phone.sent.filter(({ url }) => url.startsWith(storeUrls[0]))).toEqual([]);
   expect(phone.countEvents("install")).toBe(1);
 });
+
+test("a failover behind a load balancer has seven attempts", async () => {
+  phone.answer = () =>
+    Response.json({ code: "retry_elsewhere", is_isolated: true, is_balanced: true }, { status: 503 });
+  phone.device.requestSync();
+  await runFor(0.2);
+  const levels = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body).protocolLevel);
+  expect(levels.indexOf(515)).toBe(7);
+});

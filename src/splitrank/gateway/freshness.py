@@ -13,9 +13,9 @@ and until then no outage counts for REPLICA_EVIDENCE_SECONDS.
 
 Without a lease, syncs wait for LOAD_TIMEOUT_SECONDS if the store is known to work, and otherwise for
 READ_TIMEOUT_SECONDS. They do not wait if the worker cannot read the store and another node serves the
-withdrawal. They are then refused with `retry_elsewhere`. If too few voters answer, that happens once, or four
-times behind a load balancer, and probes are counted apart. A device that still repeats the sync is answered
-from the last catalog. `/readyz` then still passes, because the store nodes may be down.
+withdrawal. They are then refused with `retry_elsewhere`. If too few voters answer, a device that has then
+tried every other gateway is answered from the last catalog, as `redirections.py` decides. `/readyz` still
+passes, because the store nodes may be down.
 
 A read that ends such refusals renews the lease only once the version, the settings and the switches have been
 read too, or after READ_TIMEOUT_SECONDS.

@@ -62,6 +62,7 @@ def _count_ticks(start_tick: int, end_tick: int) -> int:
 class RedirectionTable:
     """A device that keeps returning with the same `slate_counter` has no other gateway, and is answered.
 
+    From FAILOVER_LEVEL on, a request says so itself, and needs no entry.
     Each sync must show that anew, because another gateway may have recovered. The table is a sparse file,
     because the device may return to another worker. A collision only repeats a redirection.
     """
@@ -76,6 +77,7 @@ class RedirectionTable:
         """`get_return_seconds` gives the least time from a sync's first attempt to one that is answered."""
         self._get_return_seconds = get_return_seconds
         self._path = path
+        self.has_load_balancer = has_load_balancer
         self._refusal_count = _BALANCED_REFUSAL_COUNT if has_load_balancer else 1
         self._slot_count = int(min(_MAX_SLOT_COUNT, get_max_table_bytes(path) / _SLOT.size))
         self._private_slots: mmap.mmap | None = None  # They replace a file that cannot be written.
@@ -95,6 +97,8 @@ class RedirectionTable:
 
         A probe repeats a datagram at the same gateway, in either order of arrival. So it is counted apart.
         """
+        if level >= FAILOVER_LEVEL:
+            return level & FAILOVER_MASK == Failover.COMPLETE
         offset = int.from_bytes(device_id[-4:]) % self._slot_count * _SLOT.size
         identity = zlib.crc32(device_id) & 0xFFFF, slate_counter
         tick = int(get_monotonic_time() * _TICKS_PER_SECOND) % _TICK_MODULUS
@@ -108,8 +112,6 @@ class RedirectionTable:
         self._write_slot(offset, _SLOT.pack(*identity, attempt_count, probe_count, first_tick, tick))
         if attempt_count <= self._refusal_count and probe_count <= _PROBE_REFUSAL_COUNT:
             return False
-        if level >= FAILOVER_LEVEL:
-            return level & FAILOVER_MASK == Failover.COMPLETE
         return_ticks = int(self._get_return_seconds(device_id, slate_counter) * _TICKS_PER_SECOND)
         return _count_ticks(first_tick, tick) >= return_ticks
 

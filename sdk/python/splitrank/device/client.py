@@ -40,7 +40,7 @@ from splitrank.protocol.messages import (
     UploadRequest,
     UploadResponse,
 )
-from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
+from splitrank.protocol.refusals import BALANCED_ATTEMPT_COUNT, PERMANENT_UPLOAD_REFUSALS, RefusalCode
 from splitrank.protocol.steps import Steps, run_steps
 from splitrank.protocol.sync_body import decode_sync_body, decode_sync_head
 from splitrank.protocol.token_format import get_device_id, parse_token
@@ -610,7 +610,8 @@ class ProtocolClient:
             self._observer.on_token_refusal()
         elif refusal.is_isolated is True:
             self.gateways.add_fallbacks(refusal.store_urls or ())
-            self.scheduler.record_isolation(sent.attempt, len(self.gateways.ordered))
+            min_count = BALANCED_ATTEMPT_COUNT if refusal.is_balanced is True else 0
+            self.scheduler.record_isolation(sent.attempt, max(len(self.gateways.ordered), min_count))
         else:
             is_elsewhere = refusal.code == RefusalCode.RETRY_ELSEWHERE
             self.scheduler.record_failure(

@@ -8,6 +8,8 @@ import msgspec
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import UInt32
 
+BALANCED_ATTEMPT_COUNT = 7  # With one more, all reach an isolated third of the nodes in 0.015% of syncs.
+
 
 class RefusalCode(StrEnum):
     MALFORMED = "malformed"
@@ -60,6 +62,8 @@ class Refusal(msgspec.Struct, frozen=True):
     is_isolated: bool | msgspec.UnsetType = msgspec.UNSET
     # With `is_isolated`: store nodes that it cannot reach. The device tries them too, for this sync.
     store_urls: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # With `is_isolated`: a load balancer chooses the node, so a failover has BALANCED_ATTEMPT_COUNT attempts.
+    is_balanced: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class RefusalError(SplitRankError):
@@ -71,8 +75,11 @@ class RefusalError(SplitRankError):
 
 
 class IsolationError(RefusalError):
-    def __init__(self, message: str, store_urls: tuple[str, ...] = ()) -> None:
+    def __init__(self, message: str, store_urls: tuple[str, ...] = (), *, is_balanced: bool = False) -> None:
         super().__init__(RefusalCode.RETRY_ELSEWHERE, message)
         self.refusal = msgspec.structs.replace(
-            self.refusal, is_isolated=True, store_urls=store_urls or msgspec.UNSET
+            self.refusal,
+            is_isolated=True,
+            store_urls=store_urls or msgspec.UNSET,
+            is_balanced=is_balanced or msgspec.UNSET,
         )

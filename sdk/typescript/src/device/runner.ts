@@ -11,7 +11,7 @@ import { DatagramAttempt, type GatewayRequest, type GatewayResponse, USE_HTTPS_S
 import { type GatewayAddress, GatewayList, readStaleGateways } from "./gateways.js";
 import { SYNC_PATH, UPLOADS_PATH } from "../protocol/messages.js";
 import { decodeBase64 } from "../protocol/token-format.js";
-import { decodeRefusal } from "../protocol/refusals.js";
+import { BALANCED_ATTEMPT_COUNT, decodeRefusal } from "../protocol/refusals.js";
 import { createNodePlatform } from "./node.js";
 import type { DeviceOptions } from "./options.js";
 import type { DeviceEvent } from "./observer.js";
@@ -288,7 +288,7 @@ export class Runner {
     { status, body }: GatewayResponse,
     handlers: ResponseHandlers,
   ) {
-    const { code, retryAfterMs, isPermanent, storeUrls } = decodeRefusal(body, status);
+    const { code, retryAfterMs, isPermanent, storeUrls, isBalanced } = decodeRefusal(body, status);
     if (isPermanent && handlers.onPermanentRefusal) return handlers.onPermanentRefusal(code);
     this.emit({ type: "error", error: new Error(`refused with status ${status} ${code}`) });
     if (code === "retry_elsewhere" || code === "unavailable") this.transport.closeIdleConnection();
@@ -297,7 +297,10 @@ export class Runner {
     if (!this.scheduler.isOpen(attempt)) return;
     if (storeUrls) {
       this.gateways.addFallbacks(storeUrls);
-      return this.scheduler.recordIsolation(attempt, this.gateways.ordered.length);
+      return this.scheduler.recordIsolation(
+        attempt,
+        Math.max(this.gateways.ordered.length, isBalanced ? BALANCED_ATTEMPT_COUNT : 0),
+      );
     }
     if (code !== "invalid_token")
       return this.scheduler.recordFailure(

@@ -12,12 +12,15 @@ const PERMANENT_REFUSAL_STATUSES = new Map([
   ["expired", 410],
 ]);
 
+export const BALANCED_ATTEMPT_COUNT = 7;
+
 export interface Refusal {
   status: number;
   code: string; // Empty for an error page that no gateway wrote, such as a proxy's.
   retryAfterMs: number;
   isPermanent: boolean; // For an upload: delete it.
   storeUrls?: string[]; // Only from an isolated gateway, which answers once these and all others are tried.
+  isBalanced?: boolean; // A load balancer chooses the node, so its failover has more attempts.
 }
 
 /** A datagram has no `httpStatus`, so its code implies one. */
@@ -32,6 +35,7 @@ export function decodeRefusal(body: Uint8Array, httpStatus?: number): Refusal {
       code: text.parse(code),
       retryAfterMs: uint32.parse(retry_after_ms),
       isPermanent,
+      isBalanced: fields.is_balanced,
       storeUrls: is_isolated ? store_urls.map(text.parse) : undefined,
     };
   } catch {
