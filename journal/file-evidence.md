@@ -24,4 +24,4 @@ A single node's database is [compared and rewritten](bug-single-node-hides-corru
 | A restore that is killed after it has published cannot be repeated | The repetition is still refused, because it looks like a request to discard the later writes. The error now says that such a restore has finished |
 | `store resume` with an existing etcd names running nodes as silent | It now says that no node supervises that etcd |
 | A backup that an erasure has ended reports an unreadable file | It now names the erasure |
-| Over 8,192 counter cells in a day drop counts | Not tried |
+| Over 8,192 counter cells in a day drop counts | [Fixed](bug-counter-describes-session-end.md) |

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import ssl
 from pathlib import Path
 
@@ -14,13 +15,14 @@ from splitrank.aggregation.transport import (
     WARM_AGGREGATOR_COUNT,
     AppendReply,
     AppendServer,
+    create_failure_reply,
     list_aggregators,
 )
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.aggregation.version_records import VersionSource
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
-from splitrank.runtime.progress import record_progress
+from splitrank.runtime.progress import get_progress_time, record_progress
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.ticks import sleep_until_tick
 from splitrank.runtime.tls import create_mutual_tls_context
@@ -31,14 +33,22 @@ logger = logging.getLogger(__name__)
 _COLD_SHARD_IDLE_SECONDS = 300.0
 _TOPOLOGY_INTERVAL_SECONDS = 1.0
 _READINESS_INTERVAL_SECONDS = 0.1
+_MAX_SLOW_LINK_AGE_SECONDS = 10.0  # The supervisor repeats its measurement while commits are slow.
+_SLOW_LINK_RETRY_SECONDS = 60.0
 
 
 class _AggregatorService:
     """Keeps this node's own shards warm, and loads any other while gateways ask for it."""
 
     def __init__(
-        self, config: NodeConfig, stores: Stores, versions: VersionSource, tasks: asyncio.TaskGroup
+        self,
+        config: NodeConfig,
+        stores: Stores,
+        versions: VersionSource,
+        tasks: asyncio.TaskGroup,
+        slow_link_path: Path | None,
     ) -> None:
+        self._slow_link_path, self._link_retry_time = slow_link_path, -math.inf
         self._config = config
         self._stores = stores
         self._tasks = tasks
@@ -101,7 +111,17 @@ class _AggregatorService:
         if shard not in self._shards:
             logger.warning("loading shard %d, because a gateway cannot reach its own aggregators", shard)
         self._request_shard(shard)
-        return await self._shards[shard].submit_uploads(uploads)
+        # Gateways stay with a busy aggregator, and return to one that passes a probe.
+        if len(uploads) or get_monotonic_time() > self._link_retry_time or not self._has_slow_link():
+            reply = await self._shards[shard].submit_uploads(uploads)
+            if not (reply.is_busy and self._has_slow_link()):
+                return reply
+            self._link_retry_time = get_monotonic_time() + _SLOW_LINK_RETRY_SECONDS
+        return create_failure_reply(f"the link from {self._config.name} to the other store nodes is too slow")
+
+    def _has_slow_link(self) -> bool:
+        measured_at = get_progress_time(self._slow_link_path) if self._slow_link_path else 0.0
+        return measured_at > max(get_monotonic_time() - _MAX_SLOW_LINK_AGE_SECONDS, 0.0)
 
 
 async def run_aggregator(
@@ -109,13 +129,14 @@ async def run_aggregator(
     stores: Stores,
     versions: VersionSource,
     readiness_paths: tuple[Path, Path] | None = None,
+    slow_link_path: Path | None = None,
 ) -> None:
     files = SecretFiles(config.secrets_directory)
     context = create_mutual_tls_context(files, is_server=True)
     context.verify_mode = ssl.CERT_OPTIONAL  # A gateway node sends its credential instead.
     authenticator = GatewayAuthenticator(stores.control, files)
     async with asyncio.TaskGroup() as tasks:
-        service = _AggregatorService(config, stores, versions, tasks)
+        service = _AggregatorService(config, stores, versions, tasks, slow_link_path)
         tasks.create_task(service.follow_topology())
         tasks.create_task(authenticator.run())
         server = AppendServer(config, service.submit_uploads, tasks, authenticator.verify_credential)

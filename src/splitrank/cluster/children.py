@@ -97,6 +97,11 @@ def get_unsaved_keys_path(config: NodeConfig) -> Path:
     return get_metrics_directory(config) / "unsaved-token-keys.json"
 
 
+def get_slow_link_path(config: NodeConfig) -> Path:
+    """Its progress time is when the supervisor last found this node far from a quorum of the store."""
+    return get_metrics_directory(config) / "slow-link"
+
+
 def list_readiness_paths(config: NodeConfig) -> list[Path]:
     """Return one path for each gateway worker."""
     directory = get_metrics_directory(config)

@@ -25,6 +25,7 @@ from splitrank.cluster.children import (
     get_metrics_directory,
     get_process_slot,
     get_relay_path,
+    get_slow_link_path,
     get_snapshot_path,
     get_unsaved_keys_path,
     list_readiness_paths,
@@ -143,7 +144,9 @@ async def _run_subscriber(
             from splitrank.versions.follower import VersionFollower
 
             paths = get_aggregator_readiness_paths(config)
-            return await run_aggregator(config, stores, VersionFollower(stores), paths)
+            return await run_aggregator(
+                config, stores, VersionFollower(stores), paths, get_slow_link_path(config)
+            )
         from splitrank.catalog.blobs import BlobStore
         from splitrank.cluster.control import run_control
 

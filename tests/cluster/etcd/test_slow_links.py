@@ -5,10 +5,13 @@ import asyncio
 import pytest
 
 from fixtures.waiting import wait_until
+from splitrank.aggregation.log import ShardLog
 from splitrank.cluster.etcd.slow_links import select_closer_leader
 from splitrank.cluster.etcd.status import fetch_member_statuses
+from splitrank.environment.virtual.runner import get_current_process
 from splitrank.simulation.virtual.machines import get_node_host
 from splitrank.store.etcd_client import MemberConnection
+from tests.admin.test_lost_files import send_upload
 from tests.simulation.test_resume import start_cluster
 
 
@@ -52,3 +55,33 @@ async def test_leader_with_slow_commits_hands_over_only_if_its_link_is_slow(
         await asyncio.sleep(12)
         get_node_host(leader.node).distance_seconds = 0
         assert (await wait_until(find_leader) is leader) == (distance_seconds == 0)
+
+
+@pytest.mark.slow
+@pytest.mark.virtual_time
+async def test_shard_leaves_an_aggregator_whose_slow_link_makes_it_late(tmp_path, monkeypatch):
+    def delay_method(owner, name):
+        """The simulated Raft's messages take no time."""
+        method = getattr(owner, name)
+
+        async def call_later(*arguments):
+            await asyncio.sleep(1.6 if get_current_process().host is slow_host else 0)
+            return await method(*arguments)
+
+        monkeypatch.setattr(owner, name, call_later)
+
+    async def send_uploads(numbers, timeout_seconds):
+        uploads = asyncio.gather(*(send_upload(operator, number, 1) for number in numbers))
+        assert {response.status for _, response in await asyncio.wait_for(uploads, timeout_seconds)} == {200}
+
+    async with start_cluster(tmp_path) as (faults, operator):
+        await faults.cluster.wait_until_ready()
+        statuses = await fetch_member_statuses(operator.config)
+        slow_host = get_node_host(faults.machines[1 if statuses[1].state == "follower" else 2].node)
+        slow_host.distance_seconds = 0.1
+        delay_method(MemberConnection, "commit_probe")
+        delay_method(ShardLog, "append_batch")
+        await send_uploads(range(16), 20)
+        for start in range(16, 80, 16):  # No gateway returns to it.
+            await asyncio.sleep(4)
+            await send_uploads(range(start, start + 16), 1.4)

@@ -1,4 +1,4 @@
-"""Finds a voter much closer to a quorum than the leader. See journal/bug-slow-link-stops-writes.md."""
+"""Measures how far each voter is from a quorum. See journal/bug-slow-link-stops-writes.md."""
 
 import asyncio
 import contextlib
@@ -7,16 +7,18 @@ from collections.abc import Collection, Mapping
 import msgspec
 from aiohttp import web
 
+from splitrank.cluster.children import get_slow_link_path
 from splitrank.cluster.etcd.decision_table import get_quorum_size
 from splitrank.cluster.peers import PeerClient
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.topology import get_topology
+from splitrank.runtime.progress import record_progress
 
 _ROUND_TRIP_PATH = "/v1/round-trips"
 _WINDOW_SECONDS = 0.5  # With the request's own round trip, below PEER_TIMEOUT_SECONDS.
 _SAMPLE_COUNT = 3
-_MIN_LEADER_SECONDS = 0.15
+_MIN_SLOW_SECONDS = 0.15
 _MAX_TARGET_RATIO = 1 / 3
 
 RoundTrips = dict[str, float]  # Seconds, by the other node's name.
@@ -35,13 +37,25 @@ async def _measure_round_trip(node: NodeAddress) -> float:
     return shortest_seconds
 
 
+async def _measure_round_trips(config: NodeConfig) -> RoundTrips:
+    nodes = {node.name: node for node in get_topology(config).nodes if node.name != config.name}
+    return dict(zip(nodes, await asyncio.gather(*map(_measure_round_trip, nodes.values())), strict=True))
+
+
+def _get_quorum_seconds(name: str, voter_names: Collection[str], round_trips: RoundTrips) -> float:
+    others = (round_trips.get(each, _WINDOW_SECONDS) for each in voter_names if each != name)
+    return sorted([0.0, *others])[get_quorum_size(len(voter_names)) - 1]
+
+
+async def record_slow_link(config: NodeConfig, voter_names: Collection[str]) -> None:
+    """Tell this node's aggregator if the node is far from a quorum of `voter_names`."""
+    if _get_quorum_seconds(config.name, voter_names, await _measure_round_trips(config)) >= _MIN_SLOW_SECONDS:
+        record_progress(get_slow_link_path(config))
+
+
 def create_round_trip_route(config: NodeConfig) -> web.RouteDef:
     async def handle_request(_: web.Request) -> web.Response:
-        nodes = [node for node in get_topology(config).nodes if node.name != config.name]
-        seconds = await asyncio.gather(*map(_measure_round_trip, nodes))
-        return web.Response(
-            body=msgspec.json.encode(dict(zip((node.name for node in nodes), seconds, strict=True)))
-        )
+        return web.Response(body=msgspec.json.encode(await _measure_round_trips(config)))
 
     return web.get(_ROUND_TRIP_PATH, handle_request)
 
@@ -62,12 +76,11 @@ def select_closer_leader(
     """`round_trips` has the leader and the candidates. Return None unless one would commit much sooner."""
 
     def get_quorum_seconds(name: str) -> float:
-        others = (round_trips[name].get(each, _WINDOW_SECONDS) for each in voter_names if each != name)
-        return sorted([0.0, *others])[get_quorum_size(len(voter_names)) - 1]
+        return _get_quorum_seconds(name, voter_names, round_trips[name])
 
     if (
         leader_name not in round_trips
-        or (leader_seconds := get_quorum_seconds(leader_name)) < _MIN_LEADER_SECONDS
+        or (leader_seconds := get_quorum_seconds(leader_name)) < _MIN_SLOW_SECONDS
     ):
         return None
     name = min(round_trips, key=get_quorum_seconds)

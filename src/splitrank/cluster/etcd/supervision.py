@@ -45,6 +45,7 @@ from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.slow_disks import SLOW_COMMIT_SECONDS, move_slow_leader
+from splitrank.cluster.etcd.slow_links import record_slow_link
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.cluster.node_changes import remove_lost_node
 from splitrank.cluster.sectors import find_corrupt_file, list_member_files
@@ -644,6 +645,8 @@ class MemberSupervisor:
         self._has_slow_commit.clear()
         if self._is_leader:
             await move_slow_leader(self._config, self._group, self._report_client, self._members)
+        elif self._has_leader and (voter_names := [each.name for each in self._members if each.is_voter]):
+            await record_slow_link(self._config, voter_names)
         return _MONITOR_INTERVAL_SECONDS
 
     async def _stop_if_stuck(self) -> float | None:
