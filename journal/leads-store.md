@@ -48,6 +48,6 @@ Release 0.5.0 left these, besides [those on files](file-evidence.md#other-leads)
 |---|---|
 | A gateway that is paused across an erasure accepts the device's upload | Not reproduced, because the aggregator refuses it (`tests/simulation/test_paused_erasure.py`) |
 | An aggregator over a million uploads behind, and over 1,024 erasures between two of its reads | Only with lowered limits, in `tests/aggregation/test_filing.py` and `tests/versions/test_erasure.py` |
-| A follower showed `no recent write confirms the role` for 87 s after flapping partitions | FLAP |
+| A follower showed `no recent write confirms the role` for 87 s after flapping partitions | Not reproduced. After each of six rounds of overlapping two-way and one-way partitions of a node, on real processes, every member voted within 14 s |
 | New faults of files displaced the regression seeds of tests | No such seed uses those faults. The tests of planted defects search 50 seeds, and still find each |
 | The aggregation's regression seeds no longer reach their triggers | Without its fix, seed 162 of `test_index.py` still fails. Seeds 236, 438 and 489 of `test_interleavings.py` pass without theirs, which only lengthened that test's history. No replacements were sought |
