@@ -344,3 +344,12 @@ async def test_change_of_a_sku_of_the_file_misses_its_next_product(tmp_path, is_
             await shop.send_event("shirt", 2, skus=["M"])
             await shop.send_event("vest", 3, title="Vest", price="40", skus=["S"])
         assert not (await shop.catalog.writer.find_items(["vest"]))["vest"].sale_price
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/catalog-model-test.md")
+async def test_variant_of_the_file_inherits_nothing_from_a_later_change(tmp_path):
+    content = "item_id,item_group_id,title,price,expiration_date\nS,shirt,Shirt,20,2096-01-01\nmug,,Mug,12,\n"
+    async with open_shop(tmp_path, content) as shop:
+        async with shop.run_import(format_rows(SIZES), False):
+            await shop.send_event("S", 1, expiration_date=1_500_000_000)
+        assert await shop.list_prices() == {"shirt": "25", "mug": "12"}

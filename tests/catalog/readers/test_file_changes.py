@@ -1355,3 +1355,11 @@ def test_quotation_mark_does_not_merge_tab_separated_rows(catalog, middle):
 def test_price_in_cents_is_refused(catalog):
     with pytest.raises(CatalogError, match=r"line 2: price .* is in cents"):
         catalog.import_file("id,title,price\na,Nail,99\N{CENT SIGN}\n")
+
+
+def test_image_row_that_r_has_saved_is_no_variant(catalog):
+    catalog.import_file(
+        "Handle,Title,Option1 Value,Variant Inventory Tracker,Variant Inventory Qty,Variant Price,Image Src\n"
+        "hat,Hat,S,shopify,0,10,\nhat,,,,NA,NA,https://img.example/hat.jpg\ncap,Cap,S,shopify,1,5,\n"
+    )
+    assert catalog.list_prices() == {"cap": "5"}

@@ -34,6 +34,7 @@ COLUMN_NAMES: ColumnNames = {
     "option_value_2": ("Option2 Value",),
     "option_value_3": ("Option3 Value",),
 }
+_EMPTY_CELLS = ("", "NA", "nan", "NaN")  # As R and pandas save those of an image's row.
 DEFAULTS = {"inventory_tracker": "shopify"}  # Without the column, a quantity is taken as tracked.
 
 
@@ -76,7 +77,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         image=clean_image(image),
     )
     listings = [Listing(line_number, product, is_variant=False, exclusion=exclusion)]
-    if price.strip() or option_value.strip() or quantity.strip() or sku.strip():
+    if any(cell.strip() not in _EMPTY_CELLS for cell in (price, option_value, quantity, sku)):
         # Without a tracker Shopify ignores the quantity, and exports it as 0.
         is_sold_out = (
             tracker.strip()
