@@ -108,3 +108,8 @@ It served 192,000 syncs and 40,000 uploads a second, with a p99 of 78 ms and 120
 
 **Uploads give way first, on the store node that holds two of the four shards and the leader.** It was 19% idle: its aggregator took 0.46 cores, etcd 0.32 and the machine's network 0.45.
 Its shards missed their deadline of 1.5 s several times, so the upload p99 was 2.6 s instead of 0.8. The other two aggregators took 0.19 cores each. After a store node's loss, two nodes would carry that, which was not tried.
+
+## Deferrals on separate machines
+
+**The question.** On one host, [deferring a surge's excess](overload-signal.md) answered 40% fewer syncs than silence, with a lagging generator. What does it cost where packets have their real price, and does a tenfold surge now end?
+The smallest cluster for that has the three store nodes, two gateway nodes and eight generators.

@@ -119,12 +119,7 @@ class FreshnessMonitor:
     def record_state_read(self, start_time: float) -> None:
         """Record the oldest read of the served version, settings and switches. Call it periodically."""
         self._state_time = start_time
-        if self._deferral_time is not None and (
-            self._deferral_time <= start_time + _MAX_STATE_AGE_SECONDS
-            or get_monotonic_time() > self._deferral_time + READ_TIMEOUT_SECONDS
-        ):
-            self._deferral_time = None
-            self._confirm_time(self._confirmed_time)
+        self._update_deferral()
 
     def record_replica_read(self, withdrawal_revision: int) -> None:
         """Record the head of one store member. It renews nothing, but can show that there is no outage."""
@@ -167,6 +162,7 @@ class FreshnessMonitor:
 
     def assess_sync(self, arrival_time: float) -> Freshness:
         """A sync needs only the withdrawals that preceded it, so a stream of them cannot starve it."""
+        self._update_deferral()
         if arrival_time < self.expiry_time:
             return Freshness.CURRENT
         now = get_monotonic_time()
@@ -201,6 +197,14 @@ class FreshnessMonitor:
         has_working_peer = get_monotonic_time() < self._peer_read_time + _EVIDENCE_SECONDS
         missed_count = max(self._missed_heartbeat_count, self._missed_peer_read_count * has_working_peer)
         return missed_count >= MAX_MISSED_CHECK_COUNT
+
+    def _update_deferral(self) -> None:
+        if self._deferral_time is not None and (
+            self._deferral_time <= self._state_time + _MAX_STATE_AGE_SECONDS
+            or get_monotonic_time() > self._deferral_time + READ_TIMEOUT_SECONDS
+        ):
+            self._deferral_time = None
+            self._confirm_time(self._confirmed_time)
 
     def _confirm_time(self, confirmed_time: float) -> None:
         if confirmed_time > self._confirmed_time:
