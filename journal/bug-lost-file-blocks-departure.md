@@ -15,3 +15,5 @@
 | Let a silent node depart despite a lost file | During a replacement, with one failed disk, it can have the only copy, and only be restarting |
 | The epoch drops the lost files from the list | `store status` would succeed with a catalog that nobody can load |
 | Every blob needs all holders | A snapshot of a million items would go through etcd whenever one node is down or slow. An import can replace a snapshot, but not the recalls or an encoder |
+
+With the fix, seeds 131 to 160 and 201 to 530 passed, on successive builds of the store's other fixes. A seed took 9 to 23 s of CPU time, and those up to 2,000 were not run.
