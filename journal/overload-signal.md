@@ -50,6 +50,9 @@ In the last row, the next session probes that URL at once. A phone that reports 
 | Retries are deferred too, and a deferral costs 0.03 of a sync: four attempts; five | 1.17; 1.16 | 50%; 51% | 0 s |
 | Five attempts, and a stall of 3 s in the surge; of 15 s | 1.32; 2.49 | 35%; 0 | 0 s; 5 s |
 | The measured 0.02, and six attempts. Waits at a quarter of the capacity up to 90 s; a tenth up to 75 s; a quarter up to 60 s | 1.17; 1.14; 1.20 | 53%; 55%; 49% | 0 s |
+| **A fifth up to 75 s,** in the test's shorter run; in the whole one | 1.15; 1.16 | 57%; 54% | 0 s |
+| That, with a third of the networks unknown | 1.16 | 52% | 0 s |
+| That, with a stall of 3 s; of 15 s | 1.30; 2.55 | 33%; 0 | 0 s; 10 s |
 
 The waits were chosen with `test_overload_recovery.py`. At a tenth and 75 s, its backlog took 195 to 240 s against a bound of 193, because few devices returned in the first 45 s. At a fifth, one device of 6,225 misses it.
 
@@ -58,13 +61,15 @@ A later early retry over HTTPS would save about 8 points, but would slow the los
 
 ## Real traffic
 
-`python -m benchmarks.fleet local --nodes 1 --packet-cost 0.1 overload --devices 80000 --rate 5000` offers 15,000 syncs a second to one core. **The generator lagged by 1 to 6 s in each run**, which causes early retries. No run lost an upload or gave a wrong answer.
+`python -m benchmarks.fleet local --nodes 1 --packet-cost 0.1 overload --devices 80000 --rate 5000` offers 15,000 syncs a second to one core. **The generator lagged by 1 to 7 s in each run**, which causes early retries. No run lost an upload or gave a wrong answer.
 
 | Design | Slates a second in the surge | Attempts a sync | Scrolling p99 | Normal after |
 |---|--:|--:|--:|--:|
 | Two attempts and silence | 5,700 to 8,600 | 1.61 | 0.8 s | 0 s |
-| Deferrals, five attempts | 2,700 to 4,700 | 1.46 | 0.4 s | 0 s |
+| Deferrals, five attempts, whose datagrams closed with their round | 2,700 to 4,700 | 1.46 | 0.4 s | 0 s |
 | Deferrals, six attempts, under `perf` and with 8% steal | 1,700 to 2,800 | 1.77 | 7.9 s | Not in 20 s |
+| **The design above,** with `--rate 4500` | 4,200 to 7,500 | 1.46 | 0.4 s | 0 s |
+| Two attempts and silence with that rate, where new addresses are unknown networks | 3,400 to 6,100 | 1.81 | 5.9 s | 20 s |
 
 Those runs had machines of different speeds. So one run with `--transport datagram --rate 7000` and the old generator switched the deferrals every 5 s: **3,800 answers a second with them, and 6,250 without**, of a capacity of about 9,000.
 
@@ -75,8 +80,9 @@ An unauthenticated notice of a few bytes would save the first part. It needs a n
 ## What stays missed
 
 - **80% of the goodput in a threefold surge.** Two packets for each unserved session bound it at 70%.
-- **A tenfold surge** has no goodput. In the model, scrolling devices are normal 120 s after it, and stay so for the 900 s of the run, where they had collapsed again. A third to a half of the first syncs still take over 0.5 s then. It was not run on real traffic.
-- **Silence of 15 s within a threefold surge** can keep a node saturated until the surge ends. So can packets at 0.14 of a sync, after which the model needed 100 s instead of 65.
+- **A tenfold surge** has no goodput. In the model, scrolling devices are normal 150 s after it, and stay so for the 900 s of the run, where they had collapsed again. A quarter to 60% of the first syncs still take over 0.5 s then. It was not run on real traffic.
+- **Silence of 15 s within a threefold surge** can keep a node saturated until the surge ends. So can packets at 0.14 of a sync, after which the model needed 145 s instead of 65.
+- **After 33 s of silence at a load of 60%,** the model's first syncs of that time take a median of 113 s instead of 71, and new syncs are normal after 40 s instead of 25. No power loss ran on real traffic.
 - **Gateways of 0.5.0** defer no first sync, so a surge meets them about as released apps do.
 - **An upload's early retry** still adds a quarter of attempts on a busy gateway. Retrying 0.5 s later avoids that, and [misses the upload p99 of 1 s](saved-gateway-lists.md#uploads). Nothing new was tried.
 
