@@ -64,3 +64,4 @@ did, because it may be the shop's real one.
 | A change of a SKU that two products have until an import ends | [Fixed](bug-journal-misses-moved-sku.md) |
 | The vectors of a catalog that began without any | [Fixed](bug-unrecorded-vector-dimension.md) |
 | Two products in one row of the SKU index, partitions, catalogs of 0.4.0, Spark and BigQuery themselves | Not run |
+| Three levels in `parent_id` list a sold-out product without a price, and a report takes Shopify's `Device ID` for a device | Seen once by an independent test of the clients. Not run |
