@@ -124,6 +124,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A gateway served old switches and versions just after a partition](bug-old-switches-after-partition.md)
 - [An app up to 0.5.0 got a recalled item after a silent gateway](bug-silent-gateway-misleads-estimate.md)
 - [An answer in an outage admitted the device's later syncs](bug-outage-answer-admits-later-syncs.md)
+- [Behind a load balancer, a store outage delayed syncs for minutes](bug-balancer-delays-failover.md)
+- [A device got a recalled item while all its gateway nodes were cut off from the store](bug-cut-off-gateway-nodes-serve-recalls.md)
+- [Two lost datagrams delayed a session's first sync by over a minute](bug-retry-budget-delays-plain-use.md)
 
 </details>
 
@@ -256,6 +259,11 @@ Each page records one design decision or one bug: the problem, the options that 
 - [`store status` created a SQLite store under the wrong user](bug-status-creates-store.md)
 - [Lost nodes stay members after a recovery that lost a file](bug-lost-file-blocks-departure.md)
 - [A slow first commit failed with "the leader changed"](bug-slow-first-commit.md)
+- [Folds waited minutes for a new validation set](bug-fold-waits-for-validator.md)
+- [Simultaneous rebuilds shrank five voters to three](bug-rebuilds-shrink-quorum.md)
+- [A restore undid the erasures that its node had missed](bug-restore-misses-late-erasures.md)
+- [A resume took an uncommitted batch for the folded one](bug-resume-accepts-replaced-batch.md)
+- [A single node neither repaired nor reported a corrupt sector of its database](bug-single-node-hides-corrupt-sector.md)
 
 </details>
 
@@ -324,6 +332,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [One wrong clock of three lets erased devices upload](bug-wrong-clock-admits-erased-uploads.md)
 - [One wrong clock of three removes counters from the report](bug-wrong-clock-hides-counters.md)
 - [A node with a wrong clock deleted replaced blobs at once](bug-wrong-clock-prunes-cache.md)
+- [Counters omitted returning shoppers' taps and first sessions](bug-counters-omit-returning-shoppers.md)
 
 </details>
 
@@ -348,6 +357,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [One representation of a product](catalog-one-representation.md)
 - [One resolver for every writer](catalog-resolver.md)
 - [The model-based test of the catalog's writers](catalog-model-test.md)
+- [Timing a TypeScript call in the hostile server's check](hostile-server-thread-time.md)
+- [An overloaded gateway says so](overload-signal.md)
 
 <details><summary>Bugs</summary>
 
@@ -506,6 +517,18 @@ Each page records one design decision or one bug: the problem, the options that 
 - [An item that was sent back ended its other variants' sales](bug-resent-dates-end-other-sales.md)
 - [An unknown name with the code of a long SKU hid a wrong product](bug-sku-code-hides-product.md)
 - [A change by SKU reached only the first variant with that SKU](bug-sku-of-several-variants.md)
+- [`#N/A` in `item_group_id` merged all ungrouped products](bug-placeholder-group.md)
+- [A tile that moved during a press credited the neighbours](bug-press-ends-rest.md)
+- [A quotation mark merged the rows of a tab-separated file](bug-quotation-mark-merges-rows.md)
+- [A pull to refresh left a small shop's home feed blank](bug-refresh-empties-home-feed.md)
+- [Repeated rows of a shop's export became variants that no change reached](bug-repeated-export-rows.md)
+- [Counters and fixed models let orders decide beside a trial](bug-settings-let-orders-decide.md)
+- [The simulator lagged on an idle host](bug-simulator-lag.md)
+- [An update with the columns `sku,stock,price` changed nothing](bug-sku-file-skipped.md)
+- [A slow link of the leader stopped every upload](bug-slow-link-stops-writes.md)
+- [A product returned after the order of a sold-out variant](bug-sold-out-variant-returns.md)
+- [An erasure without a bound was repeated on later uploads](bug-unbounded-erasure-repeated.md)
+- [After the upgrade, one vector of another dimension locked out the right ones](bug-unrecorded-vector-dimension.md)
 
 </details>
 
@@ -652,6 +675,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Leaving a page just after a session lost its upload](bug-upload-lost-on-leaving.md)
 - ["New device" reloaded each tab several times, and could replace the device twice](bug-storefront-reloads.md)
 - [Two tables filled a container's `/dev/shm`](bug-tables-fill-memory-directory.md)
+- [Python dropped the scope of a link-local address](bug-link-local-address.md)
+- [Swift on Linux read far into an oversized response, and could crash](bug-swift-reads-oversized-response.md)
 
 </details>
 
@@ -683,6 +708,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Review of taps, the storefront, the dashboard and dead addresses](review-browser-and-addresses.md)
 - [A review of the retry budget](review-retry-budget.md)
 - [A review of the server's speed changes](review-speed-changes.md)
+- [A review of the proofs behind the assumptions](review-proofs.md)
 
 <details><summary>Bugs</summary>
 
