@@ -54,8 +54,8 @@ next interval, so that an outage does not synchronize the devices.
 
 A sync that an isolated gateway refuses starts a failover. Its rounds follow without backoff and count as one
 failure. It is complete once each gateway and each store node that the refusal names has been tried, in at
-least three attempts, or seven behind a load balancer. An isolated gateway then answers. Backoff resumes twelve
-attempts later.
+least three attempts, or seven behind a load balancer. An isolated gateway then answers. Backoff resumes
+twelve attempts later.
 
 From an hour after its installation, a device sends one upload a day to the gateway's `retry_url`, until one
 succeeds there. Without uploads, it sends a sync in mid-session. Once that URL is verified, syncs and uploads
