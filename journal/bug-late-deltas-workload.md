@@ -29,6 +29,7 @@ The gain doubles, and the spread between runs stays about 1.2 points. That rest 
 
 The workload needs about 12 cores. On four, it ran with seed 7, `time_scale=8`, `duration_s=375` and `full_client_count=52`, which keeps its simulated time and its 40,000 uploads. That one run met every bound:
 lifts of 1.095 and 1.089 for the late cohort, a ratio of 0.97, and a regression of 0.002. The lag's p99 was 449 ms.
+A run with seed 11, two thirds of the uploads, 40 full clients and a `preference_drift` of 0.3 met them too: 1.089, 1.075, a ratio of 1.22, and 0.001.
 
 ## Attacks
 
