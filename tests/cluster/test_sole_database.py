@@ -12,10 +12,12 @@ from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.etcd.database import get_database_path
+from splitrank.cluster.sole_database import _find_corrupt_record, list_database_problems
 from splitrank.membership.connections import get_sqlite_path
 from splitrank.membership.placement import get_group_directory
 from splitrank.simulation.scenarios.file_faults import damage_sector
 from splitrank.simulation.virtual.machines import VirtualFaults, get_node_host
+from splitrank.store.sqlite import SqliteStore
 
 
 @pytest.mark.slow
@@ -58,3 +60,32 @@ async def test_corrupt_record_that_no_process_reads_is_reported(tmp_path):
         await shop.operator.stores.control.commit(expected={}, puts={"unread": b"value"})
         await asyncio.sleep(10)
         assert not await is_damage_reported()
+
+
+@pytest.mark.parametrize(
+    "assignment", ["key = CAST(key AS BLOB)", "key = CAST(x'6bff' AS TEXT)", "record = 'text'", "record = 1"]
+)
+async def test_row_with_another_type_or_encoding_is_reported_as_corrupt(tmp_path, assignment):
+    """One flipped bit in a row's header or key has these effects."""
+    async with SqliteStore(path := tmp_path / "store.sqlite3") as store:
+        await store.commit(expected={}, puts={"key": b"value"})
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        database.execute(f"UPDATE records SET {assignment}")
+    assert "restore a backup" in await _find_corrupt_record(path)
+
+
+@pytest.mark.slow
+@pytest.mark.virtual_time
+async def test_node_outlives_an_inaccessible_database(tmp_path):
+    """A failed XFS volume also fails `stat`."""
+    async with open_shop(tmp_path, 1, store_settings={"integrity_check_interval_seconds": 2}) as shop:
+        directory = get_sqlite_path(shop.operator.config).parent
+        moved_directory = directory.rename(directory.with_name("moved"))
+        directory.touch()
+        await asyncio.sleep(5)
+        assert "cannot be read" in list_database_problems(shop.nodes[0].config)[0]
+        directory.unlink()
+        moved_directory.rename(directory)
+        await asyncio.sleep(5)
+        assert not list_database_problems(shop.nodes[0].config)
+        assert isinstance(await shop.sync(shop.nodes[0]), int)

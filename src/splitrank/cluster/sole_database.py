@@ -64,8 +64,11 @@ async def check_sqlite_database(config: NodeConfig) -> NoReturn:
     guard = DiskGuard(path.parent)
     await asyncio.sleep(min(interval_seconds, _FIRST_CHECK_SECONDS))
     while True:
-        problem = await repair_sectors([path, path.with_name(f"{path.name}-wal")], guard)
-        if not problem and await guard.run_call(path.exists):
-            problem = await _find_corrupt_record(path)
+        try:
+            problem = await repair_sectors([path, path.with_name(f"{path.name}-wal")], guard)
+            if not problem and await guard.run_call(path.exists):
+                problem = await _find_corrupt_record(path)
+        except OSError as error:  # The node serves slates without its store.
+            problem = f"{path} cannot be read: {error.strerror}"
         record_database_problem(config, 0, problem)
         await asyncio.sleep(interval_seconds)

@@ -19,7 +19,7 @@ from splitrank.config.store import DEFAULT_QUOTA_BYTES
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.files import sync_directory
-from splitrank.store.interface import Store, StoreUnavailableError
+from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
 from splitrank.store.records import (
     SNAPSHOT_PAGE_SIZE,
     STORE_FORMAT_VERSION,
@@ -36,8 +36,16 @@ _Result = TypeVar("_Result")
 
 
 def is_corruption_error(error: SplitRankError) -> bool:
-    error_name = getattr(error.__cause__, "sqlite_errorname", "")
-    return error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
+    # The sqlite3 module gives no name to its own error for a key that is not UTF-8.
+    error_name = getattr(error.__cause__, "sqlite_errorname", str(error.__cause__))
+    return error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB", "Could not decode"))
+
+
+def _decode_row(key: object, record: object) -> bytes:
+    """SQLite stores the type of each column in the row, without a checksum."""
+    if not (isinstance(key, str) and isinstance(record, bytes)):
+        raise CorruptRecordError(f"the record {key!r} has a corrupt header; see docs/operator/recovery.md")
+    return decode_record(key, record)
 
 
 def _open_immutable_database(path: Path) -> sqlite3.Connection:
@@ -184,7 +192,7 @@ def serve_queries() -> None:
 
 def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
     row = connection.execute("SELECT record FROM records WHERE key = ?", (key,)).fetchone()
-    return None if row is None else decode_record(key, row[0])
+    return None if row is None else _decode_row(key, row[0])
 
 
 def _apply_commit(
@@ -237,7 +245,7 @@ class SqliteStore(Store):
                 "SELECT key, record FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
                 (start_key, end_key, limit),
             ).fetchall()
-            return [(key, decode_record(key, record)) for key, record in rows]
+            return [(key, _decode_row(key, record)) for key, record in rows]
 
         return await self._reader.run_query(read_range)
 
@@ -266,7 +274,7 @@ class SqliteStore(Store):
             query = "SELECT key, record FROM records ORDER BY key"
             cursor = await reader.run_query(lambda connection: connection.execute(query))
             while rows := await reader.run_query(lambda _: cursor.fetchmany(SNAPSHOT_PAGE_SIZE)):
-                yield [(key, decode_record(key, record)) for key, record in rows]
+                yield [(key, _decode_row(key, record)) for key, record in rows]
         finally:
             await reader.close()
 
