@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import sqlite3
 
+import google_crc32c
 import pytest
 
 from fixtures.virtual_shop import open_shop
@@ -12,6 +14,14 @@ from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.etcd.database import get_database_path
+from splitrank.cluster.etcd.raft_log import (
+    Entry,
+    RecordType,
+    _SnapshotFile,
+    encode_record,
+    is_raft_file_valid,
+    list_segments,
+)
 from splitrank.cluster.sole_database import _find_corrupt_record, list_database_problems
 from splitrank.membership.connections import get_sqlite_path
 from splitrank.membership.placement import get_group_directory
@@ -89,3 +99,51 @@ async def test_node_outlives_an_inaccessible_database(tmp_path):
         await asyncio.sleep(5)
         assert not list_database_problems(shop.nodes[0].config)
         assert isinstance(await shop.sync(shop.nodes[0]), int)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_one_flipped_bit_in_a_record_makes_a_segment_or_snapshot_invalid(tmp_path, seed):
+    rng, checksum, frames = random.Random(seed), 0, b""
+    contents = [rng.randbytes(100) for _ in range(5)]
+    for index, content in enumerate(contents):
+        frame, checksum = encode_record(RecordType.ENTRY, Entry(index=index, data=content), checksum)
+        frames += frame
+    data = b"".join(contents)
+    files = {
+        "0.wal": frames + bytes(1000),
+        "0.snap": _SnapshotFile(crc=google_crc32c.value(data), data=data).SerializeToString(),
+    }
+    for name, valid in files.items():
+        (path := tmp_path / name).write_bytes(valid)
+        assert is_raft_file_valid(path)
+        corrupt = bytearray(valid)
+        corrupt[valid.index(rng.choice(contents)) + rng.randrange(100)] ^= 1 << rng.randrange(8)
+        path.write_bytes(corrupt)
+        assert not is_raft_file_valid(path)
+
+
+@pytest.mark.slow
+@pytest.mark.virtual_time
+@pytest.mark.parametrize("backend", ["sqlite", "etcd"])
+async def test_corrupt_page_cache_is_not_written_over_a_valid_disk(tmp_path, monkeypatch, backend):
+    rewritten_paths = []
+    monkeypatch.setattr(
+        "splitrank.cluster.sectors._rewrite_part", lambda path, _: rewritten_paths.append(path)
+    )
+    store_settings = {"backend": backend, "integrity_check_interval_seconds": 2}
+    async with open_shop(tmp_path, 1, store_settings=store_settings) as shop:
+        config = shop.nodes[0].config
+        await shop.operator.stores.control.commit(expected={}, puts={"unread": b"value"})
+        if backend == "etcd":
+            path = list_segments(get_group_directory(config, 0))[0]
+            get_node_host(shop.nodes[0]).disk.device_contents[path] = path.read_bytes()
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), bytes(100), 100)
+        else:
+            path = get_sqlite_path(config)
+            with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+                database.execute("UPDATE records SET record = zeroblob(length(record)) WHERE key = 'unread'")
+            get_node_host(shop.nodes[0]).disk.device_contents[path] = b"another content"
+        await asyncio.sleep(20)
+        assert not rewritten_paths
+        assert "restart this machine" in list_database_problems(config)[0]

@@ -48,6 +48,7 @@ Metadata = _define_message("Metadata", "member_id", "cluster_id")
 Entry = _define_message("Entry", "type", "term", "index", "data")
 HardState = _define_message("HardState", "term", "vote", "commit")
 _Snapshot = _define_message("Snapshot", "index", "term")
+_SnapshotFile = _define_message("SnapshotFile", "crc", "data")
 
 
 class RaftLog(msgspec.Struct, frozen=True):
@@ -84,6 +85,22 @@ def read_records(segment: Path) -> Iterator[tuple[Any, int]]:
             if record.crc != checksum:
                 return
             yield record, offset
+
+
+def is_raft_file_valid(path: Path) -> bool:
+    """Return whether a snapshot file, or a segment to which etcd may be appending, passes its checksums."""
+
+    def find_end_offset() -> int:
+        return max((offset for _, offset in read_records(path)), default=0)
+
+    if path.suffix == ".wal":
+        end_offset = find_end_offset()
+        return not path.read_bytes()[end_offset:].strip(b"\0") or find_end_offset() > end_offset
+    try:
+        snapshot = _SnapshotFile.FromString(path.read_bytes())
+    except DecodeError:
+        return False
+    return bool(snapshot.crc == google_crc32c.value(snapshot.data))
 
 
 def encode_record(record_type: RecordType, message: Any, checksum: int) -> tuple[bytes, int]:

@@ -49,7 +49,7 @@ from splitrank.cluster.etcd.slow_links import record_slow_link
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.cluster.node_changes import remove_lost_node
 from splitrank.cluster.sectors import find_corrupt_file, list_member_files
-from splitrank.cluster.sole_database import record_database_problem, repair_sectors
+from splitrank.cluster.sole_database import record_database_problem, repair_member_sectors
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
@@ -814,7 +814,8 @@ class MemberSupervisor:
         if path := await find_corrupt_file(paths, self._disk_guard):
             logger.error("store group %d: %s has a corrupt sector", self._group_index, path)
             self._report_disk_fault()
-            problem = await repair_sectors(paths, self._disk_guard) if is_only_voter else ""
+            if is_only_voter:
+                problem = await repair_member_sectors(paths, self._disk_guard, self._group.local_member)
         record_database_problem(self._config, self._group_index, problem)
         return path is not None and not is_only_voter
 
