@@ -6,7 +6,7 @@
 - **Fix.** The supervisor, which has no connection, compares SQLite's files with the device, and then verifies every record. On both backends, it has the kernel write a differing part back from the page cache, and compares again.
   What remains is a warning of `splitrank status`, and fails `store status`.
 - **Cost.** SQLite's database is read three times each hour, once from the device.
-- **Limits.** The repair needs Linux 5.14 and a page that is still cached. Otherwise there is only the report. It takes the cache for the valid copy, as the running database does.
+- **Limits.** The repair needs Linux 5.14 and a page that is still cached. Otherwise there is only the report. The cached copy [must pass its checksums](bug-repair-overwrites-valid-disk.md).
 - **Test.** `test_sole_copy_is_rewritten_from_the_page_cache` in `tests/files/test_real_disks.py`, on a loop device with a power loss, and `tests/cluster/test_sole_database.py`.
 
 | Way to rewrite a page | Result |

@@ -24,6 +24,17 @@ async def test_two_of_three_nodes_restart_without_the_lost_one(tmp_path):
     assert any(status.state == "leader" for status in statuses)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows that the stop was clean")
+async def test_cleanly_stopped_node_rejoins_a_running_one_without_the_lost_one(tmp_path):
+    async with start_cluster(tmp_path) as (faults, operator):
+        await (node := faults.machines[1].node).stop()
+        await faults.machines[2].destroy()
+        await node.start()
+        await asyncio.sleep(30)
+        statuses = await fetch_member_statuses(operator.config)
+    assert any(status.state == "leader" for status in statuses)
+
+
 @pytest.mark.xfail(strict=True, raises=MissingBlobError, reason="the import keeps the feature spaces")
 async def test_import_replaces_a_catalog_whose_encoder_is_lost(tmp_path, monkeypatch):
     monkeypatch.setattr("splitrank.catalog.blobs._MAX_INLINE_BYTES", 0)
