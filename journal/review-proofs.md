@@ -46,6 +46,16 @@ So a disk with that record for `n` is current, A and B are a quorum with intact 
 | [A tab of 0.3.0 overwrites the history](bug-tabs-overwrite-history.md#tabs-of-030) | No proof exists | Such a tab closes its database when another raises the IndexedDB version. That was built, and withdrawn because it stopped the old tab's syncs and let a frozen one block new tabs. So this is a trade-off |
 | [A frozen tab of 0.3.0 blocks new tabs](bug-frozen-tab-blocks-storage.md) | Holds once its transaction has begun | But a new tab's message begins it. Sending only logouts, withdrawals and hidden items on the old channel would make that rare |
 
+## Files and cookies
+
+| Limit, and its proof | Verdict | Reason |
+|---|---|---|
+| [A file that is cut after a row](bug-truncated-catalog-file.md) | Holds | It equals a routine export byte for byte |
+| [A negative line without an item](bug-gift-card-voids-purchase.md) | Holds | Both meanings have the same bytes |
+| [A change older than the last 16](bug-late-change-beyond-window.md) | Holds | For any history of bounded size |
+| [An allowed WebSocket sends cookies](bug-websocket-sends-cookies.md) | Holds while the option exists | A gateway could refuse a handshake with a cookie, which ends the leak after the first one |
+| [A first session enters no version's metrics](bug-counters-omit-returning-shoppers.md) | No proof exists | The entry describes a payload that fixes it |
+
 ## Hostile devices
 
 | Limit, and its proof | Verdict | Reason |
