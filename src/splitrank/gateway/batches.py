@@ -18,6 +18,10 @@ The steps of a job, with their modules in `gateway` or `candidates`:
 A job ends with a `Status`, and the interpreter words each refusal. Without a current freshness lease, a first
 call only admits the jobs, the interpreter suspends those that must wait, and a second call answers the
 others.
+
+To add a field to the response, write it in assembly.py if it depends on the request in a few integers. If it
+needs an encoder, add a kind to `Fragment`, call `require_fragment` with a key that many devices share, and
+build it in its owner's `add_fragment`.
 """
 
 from enum import IntEnum

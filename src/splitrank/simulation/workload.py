@@ -1,6 +1,11 @@
 """The workload file of `splitrank simulate`, and the reference of its parameters.
 
-Each class is one TOML table. docs/contributor/simulation.md has an example, and defines the terms.
+Each class is one TOML table. docs/contributor/simulation.md has an example.
+
+The harness starts the servers and acts as their operator. A full client is the SDK's `Device` with a
+simulated shopper (shop/shoppers.py), whose intent is the category that they want now. A light client sends
+the same requests, but ranks nothing. The drain is the end of a run, in which faults are repaired and the
+remaining uploads are folded.
 
 Names that end in `_s` or `_ms` are in wall time, and those that end in `_sim_s` are in simulated time, which
 runs `time_scale` times as fast. A `_median` with a `_sigma` is a log-normal distribution, where sigma is the

@@ -113,7 +113,7 @@ class Validation(Message, frozen=True):
 
 
 class TrainingState(Message, frozen=True):
-    optimizer_state: bytes
+    optimizer_state: bytes  # The step divisor in little-endian float64, or no bytes for 1.
     weights: bytes  # The training weights before rounding, in little-endian float32.
     validation: Validation
 
@@ -129,13 +129,13 @@ class Manifest(Message, frozen=True):
     kind: VersionKind
     parent_version: UInt32  # 0 for the initial version.
     source_version: UInt32  # The version whose weights a rollback restores; otherwise 0.
-    epoch: UInt32
+    epoch: UInt32  # The version of the latest restore, or 0.
     min_base_version: UInt32
-    log_ends: tuple[int, ...]
+    log_ends: tuple[int, ...]  # Each shard's last covered batch.
     tallies: tuple[BaseTally, ...]
     update_rule: UpdateRule
     training_state: TrainingState | bytes  # Before release 0.3.0, only the optimizer state.
-    published_at: float  # Unix time of the publisher's clock.
+    published_at: float  # Unix time of the publisher's clock. No rule depends on it.
 
     @property
     def shape(self) -> ModelShape:

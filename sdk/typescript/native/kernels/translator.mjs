@@ -1,4 +1,11 @@
-// Translates one statement of JavaScript to C. docs/contributor/native-hosts.md describes the subset.
+// Translates one statement of JavaScript to C, and refuses anything but:
+//
+// - numbers, `if`, `for`, `while`, and the operators and `Math` functions that are listed below;
+// - variables and properties from outside the statement;
+// - elements of typed arrays. A plain array is copied and read-only, and an element outside an array is NaN
+//   instead of `undefined`;
+// - calls of top-level functions, and of methods whose name is unique. If the receiver has another class, the
+//   interpreter runs the statement.
 //
 // Every value is a double, and every call is inlined. A variable from outside the statement, or a chain of its
 // properties, is an operand: JavaScript evaluates it once, before the kernel runs.

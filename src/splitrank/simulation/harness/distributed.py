@@ -2,6 +2,20 @@
 
 The machines share only the workload, the start time and clocks that agree to about 0.1 s. Each writes a
 fragment, and `merge_fragments` turns all of them into the report.
+
+The cluster must be new, and have the workload's `time_scale` and publication interval. Each machine needs a
+copy of one node's directory, and access to the store. Each command below begins with
+`splitrank simulate W.toml --cluster`:
+
+    server:     --config node.toml --role import
+    server:     --config node.toml --role operator --start-time T --report operator.fragment
+    machine 7:  --config node.toml --role 7/200 --processes 3 --start-time T --report 7.fragment
+    anywhere:   --merge fragments/ --report report.json
+
+`T` is the Unix time at which measurement starts. Allow for the warm-up and three more minutes. The operator
+role applies catalog and release events, and you apply server faults at their `at_s`. Triggers that connect
+devices with the operator, the check of prices and availability, and the metrics of catalog changes and memory
+need a run on one host.
 """
 
 import asyncio
