@@ -15,7 +15,7 @@ Without a lease, syncs wait for LOAD_TIMEOUT_SECONDS if the store is known to wo
 READ_TIMEOUT_SECONDS. They do not wait if the worker cannot read the store and another node serves the
 withdrawal. They are then refused with `retry_elsewhere`. If too few voters answer, a device that has then
 tried every other gateway is answered from the last catalog, as `redirections.py` decides. `/readyz` still
-passes, because the store nodes may be down.
+passes, because the store nodes may be down, but its body tells a load balancer to prefer other nodes.
 
 A read that ends such refusals renews the lease only once the version, the settings and the switches have been
 read too, or after READ_TIMEOUT_SECONDS.
@@ -36,6 +36,8 @@ MAX_MISSED_CHECK_COUNT = 10
 _EVIDENCE_SECONDS = 3.0  # How long a commit or a read shows that the store works.
 _HEARTBEAT_MARGIN_SECONDS = 1.0  # An outage may begin between a heartbeat and the worker's next read.
 _FOLLOWER_SILENCE_SECONDS = 1.5
+# A load balancer checks every second, and should drop the node before its syncs reach READ_TIMEOUT_SECONDS.
+_ISOLATION_REPORT_SECONDS = LEASE_SECONDS + READ_TIMEOUT_SECONDS / 2
 _MAX_STATE_AGE_SECONDS = 2.0  # Twice the interval at which the switches are read.
 # Without a leader, no worker can load a withdrawal with a large blob. The feed then resumes after this time.
 REPLICA_EVIDENCE_SECONDS = 10.0
@@ -97,6 +99,10 @@ class FreshnessMonitor:
     def observation_time(self) -> float:
         """The time up to which the store's state is known, although a withdrawal may still be loading."""
         return max(self._read_time, self._confirmed_time)
+
+    def is_isolated(self) -> bool:
+        """Return whether neither a read nor a vote has recently shown the store's state. It needs no sync."""
+        return get_monotonic_time() > self.observation_time + _ISOLATION_REPORT_SECONDS
 
     def record_read(self, withdrawal_revision: int, start_time: float) -> None:
         """Record a linearizable read of the head that began at `start_time`."""

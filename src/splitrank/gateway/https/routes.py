@@ -69,7 +69,6 @@ _LATEST_MANIFEST_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE
 _HEALTHY = Response(
     format_head(HTTPStatus.OK, "Content-Type: text/plain", "Cache-Control: no-store"), b"ok\n"
 )
-_INTERPRETED = Response(_HEALTHY.head, b"ok, but slow: the kernels are interpreted\n")
 _REPORT_HEAD = format_head(HTTPStatus.OK, "Content-Type: application/json", "Cache-Control: no-store")
 _PREFLIGHT = Response(
     format_head(
@@ -95,6 +94,7 @@ class HttpRoutes:
         versions: VersionFollower,
         packs: PackStore,
         get_unready_reason: Callable[[], str],
+        is_isolated: Callable[[], bool],
         get_head_report: Callable[[], HeadReport],
     ) -> None:
         self.closes_connections = False  # After each answer, so that a load balancer picks a node again.
@@ -106,6 +106,7 @@ class HttpRoutes:
         self._versions = versions
         self._packs = packs
         self._get_unready_reason = get_unready_reason
+        self._is_isolated = is_isolated
         self._get_head_report = get_head_report
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
@@ -166,10 +167,13 @@ class HttpRoutes:
             return format_refusal(Refusal(RefusalCode.NOT_FOUND, message))
         if head.path == HEAD_REPORT_PATH:
             return Response(_REPORT_HEAD, msgspec.json.encode(self._get_head_report()))
-        reason = self._get_unready_reason() if head.path == "/readyz" else ""
-        if reason:
+        if head.path != "/readyz":
+            return _HEALTHY
+        if reason := self._get_unready_reason():
             return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason))
-        return _INTERPRETED if head.path == "/readyz" and is_interpreted() else _HEALTHY
+        state = b"isolated" if self._is_isolated() else b"ok"  # deploy/nginx-check-nodes reads it.
+        remark = b", but slow: the kernels are interpreted" if is_interpreted() else b""
+        return Response(_HEALTHY.head, state + remark + b"\n")
 
     def _finish_reply(
         self,
