@@ -59,6 +59,14 @@ def test_isolated_node_answers_soon_and_only_if_no_gateway_is_current(tmp_path, 
         assert seconds == 0 or any(each.startswith(("silent", "proxied")) for each in names), names
 
 
+@pytest.mark.parametrize("silent_count", [3, 5])
+@pytest.mark.parametrize(("has_ticket", "max_seconds"), [(True, 4), (False, 12)])
+def test_silent_store_nodes_share_one_timeout(tmp_path, silent_count, has_ticket, max_seconds):
+    tables = {f"isolated-{index}": RedirectionTable(tmp_path / str(index)) for index in range(3)}
+    name, seconds = run_sync([*tables, *["silent"] * silent_count], tables, has_ticket=has_ticket)
+    assert name in tables and seconds < max_seconds
+
+
 @pytest.mark.parametrize(("node_count", "current_count"), [(3, 0), (8, 0), (100, 0), (3, 2)])
 def test_isolated_nodes_behind_a_load_balancer_cost_no_backoff(tmp_path, node_count, current_count):
     """Each attempt reaches a random node. A current one answers at once, and an isolated one the eighth."""

@@ -416,7 +416,8 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 	}
 	if s.isNeeded(each) {
 		wasLate := last.isLate
-		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || last.hasOldList || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
+		hasUntriedGateway := last.failureCount > 0 && each.gatewayIndex+1 < each.failoverEndIndex
+		if last.isLate = true; hasUntriedGateway || last.isFirst() && (wasLate || last.usesRetryURL || last.hasOldList || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
 			s.mayRetryEarly = s.mayRetryEarly && !isSync
 			each.gatewayIndex++
 			return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)

@@ -3,7 +3,7 @@
 These rules extend "Timing" in docs/contributor/protocol.md. The `schedules` conformance vectors hold every
 client to them. No input depends on behaviour. journal/request-scheduler.md has the measurements.
 
-Each type of request has one state, and is tried in rounds of at most three attempts:
+Each type of request has one state, and is tried in rounds of at most three attempts, except in a failover:
 
     IDLE      -> WAITING    `request`, or `start_session` for a sync
     WAITING   -> SENT       `poll` at the due time returns a round's first attempt
@@ -53,9 +53,10 @@ three more. A scrolling device keeps its `kind` for three rounds, and subtracts 
 next interval, so that an outage does not synchronize the devices.
 
 A sync that an isolated gateway refuses starts a failover. Its rounds follow without backoff and count as one
-failure. It is complete once each gateway and each store node that the refusal names has been tried, in at
-least three attempts, or seven behind a load balancer. An isolated gateway then answers. Backoff resumes
-twelve attempts later.
+failure. After the first round, the next untried gateway joins a late attempt, so silent ones share a timeout.
+It is complete once each gateway and each store node that the refusal names has been tried, in at least three
+attempts, or seven behind a load balancer. An isolated gateway then answers. Backoff resumes twelve attempts
+later.
 
 From an hour after its installation, a device sends one upload a day to the gateway's `retry_url`, until one
 succeeds there. Without uploads, it sends a sync in mid-session. Once that URL is verified, syncs and uploads
@@ -548,7 +549,8 @@ class Scheduler:
                 or not schedule.open_attempts
                 or (is_sync and self._may_retry_early)
             )
-            if is_early_retry:
+            has_untried_gateway = schedule.gateway_index + 1 < schedule.failover_end_index
+            if is_early_retry or (last.failure_count and has_untried_gateway):
                 self._may_retry_early &= not is_sync
                 schedule.gateway_index += 1
                 route = self._select_route(schedule, has_ticket)

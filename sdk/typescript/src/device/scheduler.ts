@@ -482,7 +482,7 @@ export class Scheduler {
           last.hasOldList ||
           openAttempts.length === 0 ||
           (isSync && this.mayRetryEarly));
-      if (isEarlyRetry) {
+      if (isEarlyRetry || (last.failureCount && schedule.gatewayIndex + 1 < schedule.failoverEndIndex)) {
         if (isSync) this.mayRetryEarly = false;
         schedule.gatewayIndex++;
         return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
