@@ -1,4 +1,4 @@
-"""A load balancer prefers the nodes that have every recall, and keeps the others while it has no such node."""
+"""A load balancer prefers the nodes that have every recall, and keeps the others while there is none."""
 
 import asyncio
 import contextlib

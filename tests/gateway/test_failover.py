@@ -158,3 +158,15 @@ async def test_answer_in_an_outage_admits_no_first_attempt_of_a_later_sync(
 def test_new_session_of_a_refused_device_starts_its_failover_again(tmp_path):
     table = RedirectionTable(tmp_path / "table")
     assert not any(table.admit_sync(bytes(16), 7, level=FAILOVER_LEVEL) for _ in range(10))
+
+
+def test_background_sync_reports_no_failover_that_was_complete_an_hour_ago():
+    clock = VirtualClock()
+    (scheduler := Scheduler(clock, Random(0), NetworkHistory(clock))).request(RequestType.SYNC)
+    scheduler.record_isolation(scheduler.poll(has_ticket=False, has_slate=True), 3)
+    while (due_time := scheduler.get_due_time()) < 3600:  # The device has lost its network.
+        clock.now = max(clock.now, due_time)
+        scheduler.poll(has_ticket=False, has_slate=True)
+    clock.now = 3600.0
+    scheduler.request(RequestType.SYNC)
+    assert scheduler.poll(has_ticket=False, has_slate=True).failover is Failover.NONE

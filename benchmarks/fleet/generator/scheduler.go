@@ -218,6 +218,10 @@ func (s *scheduler) request(t requestType) {
 	each := &s.schedules[t]
 	if !s.isNeeded(each) {
 		each.dueTime = max(each.dueTime, s.now)
+		if each.failoverEndIndex > 0 {
+			each.clearFailures()
+			each.failoverEndIndex = 0
+		}
 	}
 	each.isRequested = true
 }

@@ -41,3 +41,15 @@ test("a failover behind a load balancer has seven attempts", async () => {
   const levels = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body).protocolLevel);
   expect(levels.indexOf(515)).toBe(7);
 });
+
+test("a background sync does not continue the failover of an earlier one", async () => {
+  const refusal = () => Response.json({ code: "retry_elsewhere", is_isolated: true }, { status: 503 });
+  phone.answer = refusal;
+  phone.device.requestSync();
+  await runFor(600);
+  phone.sent = [];
+  phone.device.requestSync();
+  await runFor(0.2);
+  const levels = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body).protocolLevel);
+  expect(levels.slice(0, 4)).toEqual([3, 259, 259, 515]);
+});

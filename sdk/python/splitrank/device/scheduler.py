@@ -313,6 +313,9 @@ class Scheduler:
         schedule = self._schedules[request_type]
         if not self._is_needed(schedule):
             self._advance_to_now(schedule)
+            if schedule.failover_end_index:  # The gateways that an earlier request tried may have recovered.
+                schedule.clear_failures()
+                schedule.failover_end_index = 0
         schedule.is_requested = True
         if schedule is self._syncs:
             self.expire_sync_timer()

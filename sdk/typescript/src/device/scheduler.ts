@@ -233,7 +233,12 @@ export class Scheduler {
   /** Try one request until it succeeds, or until its maximum number of rounds have failed. */
   request(type: RequestType): void {
     const schedule = this.getSchedule(type);
-    if (!this.isNeeded(schedule)) this.advanceToNow(schedule);
+    if (!this.isNeeded(schedule)) {
+      this.advanceToNow(schedule);
+      // The gateways that an earlier request tried may have recovered.
+      if (schedule.failoverEndIndex) schedule.clearFailures();
+      schedule.failoverEndIndex = 0;
+    }
     schedule.isRequested = true;
     if (type === "sync") this.expireSyncTimer();
   }
