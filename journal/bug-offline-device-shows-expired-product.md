@@ -20,7 +20,7 @@ A gateway of 0.5.0 sends no row when a date moves, which would leave a device wi
 
 **Cost.** A catalog without dates has the same responses, and one test of a length for each inline item. An item with a date takes the table form of a price, also when only its stock changes.
 A feed that moves every date each night thus resends every price: in one trial with 8,000 items, 12 KB over two syncs instead of 0.1 KB, and the first hid 6 of 32 blocks.
-A catalog that 0.5.0 wrote sends an item's date once that item's availability or date is written again.
+Upgraded catalogs and apps [get the dates once](bug-upgrade-lacks-expiration-dates.md).
 
 **A related limit.** TypeScript refused a response with over 1,024 schedules or lists of SKU codes for its rows, which may have 3.5 MB. It now accepts 131,072, and decodes them in linear time.
 

@@ -101,7 +101,15 @@ function listMembers(moduleName) {
 }
 
 // tests/device/test_typescript_browser.py observes these.
-const KEPT_NAMES = ["queueUpload", "isBlocked", "saveEdit", "saveHistory", "isTokenOutdated", "hasLock"];
+const KEPT_NAMES = [
+  "queueUpload",
+  "isBlocked",
+  "saveEdit",
+  "saveHistory",
+  "isTokenOutdated",
+  "hasLock",
+  "runTransaction",
+];
 const mangledNames = [...listInternalMembers(), ...["scheduler", "networks"].flatMap(listMembers)].filter(
   (name) => !KEPT_NAMES.includes(name),
 );

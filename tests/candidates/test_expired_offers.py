@@ -5,10 +5,11 @@ import itertools
 import math
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import IndexClient, create_item, open_catalog
+from fixtures.catalog import CompactClient, IndexClient, create_item, open_catalog
 from fixtures.seeds import list_seeds
 from fixtures.virtual_shop import open_shop
 from splitrank.admin.lookup_api import CatalogLookups
@@ -18,7 +19,9 @@ from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog import indexing
 from splitrank.catalog.expired_offers import OFFER_ENDS
 from splitrank.catalog.item import Offer
+from splitrank.catalog.rebuilds import Rebuilder
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.device.candidates import build_candidate_set
 from splitrank.environment import get_unix_time
 from splitrank.simulation.virtual.machines import get_node_host
 
@@ -47,6 +50,20 @@ def is_offered(item, region, unix_time):
     return item.available and is_visible and unix_time < min(date or math.inf for date in dates)
 
 
+def omit_offer_ends(monkeypatch):
+    """Write only the tables that release 0.5.0 writes."""
+    index_availabilities = indexing._index_availabilities
+    monkeypatch.setattr(
+        indexing,
+        "_index_availabilities",
+        lambda changes: {
+            name: table
+            for name, table in index_availabilities(changes).items()
+            if not name.startswith(OFFER_ENDS)
+        },
+    )
+
+
 async def sync_client(client, replica):
     while True:
         try:
@@ -58,17 +75,9 @@ async def sync_client(client, replica):
 @pytest.mark.parametrize(("seed", "has_ends"), [*((seed, True) for seed in list_seeds(3)), (0, False)])
 async def test_devices_show_exactly_the_unexpired_offers(tmp_path, monkeypatch, seed, has_ends):
     """Without `has_ends`, the catalog has only the tables that release 0.5.0 writes."""
-    rng, index_availabilities = Random(seed), indexing._index_availabilities
+    rng = Random(seed)
     if not has_ends:
-        monkeypatch.setattr(
-            indexing,
-            "_index_availabilities",
-            lambda changes: {
-                name: table
-                for name, table in index_availabilities(changes).items()
-                if not name.startswith(OFFER_ENDS)
-            },
-        )
+        omit_offer_ends(monkeypatch)
     items = {index: draw_item(rng, index, has_offers=has_ends) for index in range(40)}
     async with open_catalog(tmp_path, list(items.values())) as catalog:
         replica = CatalogReplica(catalog.store, tmp_path / "worker", 1000, get_served_time=get_unix_time)
@@ -146,3 +155,40 @@ async def test_lookups_omit_an_offer_whose_expiration_is_not_committed(tmp_path)
             candidates = (await lookups.get_catalog()).list_candidates(["item-1"])
             assert [each.item_id for each in candidates] == ["item-1", *expected]
             await asyncio.sleep(date + 0.01 - get_unix_time())
+
+
+@pytest.mark.parametrize("seed", list_seeds(2))
+async def test_dates_that_an_earlier_release_stored_reach_devices(tmp_path, monkeypatch, seed):
+    rng = Random(seed)
+    items = {index: draw_item(rng, index, has_offers=True) for index in range(40)}
+    omit_offer_ends(monkeypatch)
+    async with open_catalog(tmp_path, list(items.values())) as catalog:
+        monkeypatch.undo()
+        replica = CatalogReplica(catalog.store, tmp_path / "worker", 1000, get_served_time=lambda: 0)
+        task, clients = asyncio.create_task(replica.run()), [CompactClient(region=each) for each in _REGIONS]
+        commit_rebuild = Rebuilder.commit_rebuild
+
+        async def commit_after_changes(*arguments):
+            changed = {index: draw_item(rng, index, has_offers=True) for index in range(15)}
+            await catalog.writer.apply_changes(list(changed.values()), [])
+            items.update(changed)
+            await commit_rebuild(*arguments)
+
+        async def sync_clients():
+            await asyncio.sleep(0.3)
+            for client in clients * 3:
+                await sync_client(client, replica)
+
+        await sync_clients()
+        monkeypatch.setattr(Rebuilder, "commit_rebuild", commit_after_changes)
+        await catalog.writer.index_offer_ends()
+        await sync_clients()
+        for client, region in zip(clients, _REGIONS, strict=True):
+            candidates = build_candidate_set(client.cache, 0)
+            for unix_time in get_unix_time() + np.arange(13):
+                rows = np.flatnonzero(candidates.match_unexpired_rows(unix_time)[0])
+                item_ids = {client.cache.library.get_display(row).item_id for row in rows.tolist()}
+                assert item_ids == {
+                    each.item_id for each in items.values() if is_offered(each, region, unix_time)
+                }
+        task.cancel()

@@ -1,13 +1,15 @@
 """A device without a sync shows no item after its expiration date, whichever way the item reached it."""
 
+import dataclasses
 import math
+from functools import partial
 from random import Random
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import create_claims, create_item, create_items
+from fixtures.catalog import CompactClient, create_claims, create_item, create_items
 from fixtures.catalog_phone import CatalogPhone
 from fixtures.clocks import override_clock
 from fixtures.scripted_gateway import START_TIME
@@ -17,9 +19,12 @@ from splitrank.candidates.personal_slates import Candidate
 from splitrank.catalog.item import Offer
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
+from splitrank.device.cache import SyncState
+from splitrank.device.library import EMPTY_TEXTS
 from splitrank.protocol.personal_slates import format_personal_slate
 
 DAY = 86_400
+END_TIME = START_TIME + DAY
 
 
 @pytest.fixture(autouse=True)
@@ -126,3 +131,26 @@ def test_later_sync_overrides_a_date_whose_change_the_device_missed(monkeypatch)
     assert list(list_tiles(phone)) == ["item-1"]
     phone.sync_again()
     assert list_tiles(phone).keys() == {"item-0", "item-1"}
+
+
+@pytest.mark.parametrize("has_first_date", [False, True])
+@pytest.mark.parametrize("has_noticed_schedules", [False, True])
+def test_library_of_an_earlier_sdk_gets_its_dates_after_the_upgrade(has_first_date, has_noticed_schedules):
+    catalog = LocalCatalog(
+        [create_item(0, expiration_date=has_first_date * END_TIME or None), create_item(1)]
+    )
+    sync = partial((client := CompactClient()).catch_up, catalog)
+    sync()
+    set_date(catalog, 0, END_TIME)
+    sync()
+    library, state = client.cache.library, client.cache.state
+    state = replace(state, first_schedule_revision=int(has_noticed_schedules))
+    # Release 0.5.0 stores the fields up to that one.
+    field_count = state.__struct_fields__.index("first_schedule_revision") + 1
+    state = SyncState(**{name: getattr(state, name) for name in state.__struct_fields__[:field_count]})
+    library = dataclasses.replace(library, texts={**library.texts, "offer_end": (EMPTY_TEXTS,)})
+    client.cache = dataclasses.replace(client.cache, state=state).replace_library(library)
+    sync()
+    sync()
+    assert client.cache.library.list_offer_ends()[1].tolist() == [END_TIME]
+    assert client.create_request().catalog_revision == catalog.revision

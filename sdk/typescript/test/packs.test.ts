@@ -1,7 +1,9 @@
 import { expect, test, vi } from "vitest";
+import { ENDS } from "../src/device/library.js";
 import { computeDigest } from "../src/protocol/framing.js";
 import { ItemTable, SyncRequest } from "../src/protocol/messages.js";
 import { decodeMessage, encodeMessage } from "../src/protocol/wire.js";
+import { storeEarlierBlocks } from "./earlier-blocks.js";
 import { createItems, createRange, createSlate } from "./gateway.js";
 import { Phone, phone, refuse, restartClock, runFor } from "./phone.js";
 
@@ -107,11 +109,12 @@ test("the bytes of an unfinished download count against the metered budget of th
 });
 
 test.each([
-  [0, 7, [9, 9, 6, 9]],
-  [7, 7, [9, 9, 9, 9]],
+  [0, 7, false, [9, 9, 6, 9]],
+  [7, 7, false, [9, 9, 9, 9]],
+  [7, 7, true, [9, 9, 6, 9]],
 ])(
-  "a library whose schedules were announced as %i and then %i is repeated only if it lacks them",
-  async (first, later, expected) => {
+  "a library whose schedules were announced as %i and then %i is repeated only if it lacks them or its ends: %s",
+  async (first, later, lacksEnds, expected) => {
     const revisions: number[] = [];
     const fetch = async (_: any, { body }: any) => {
       const { blockCount, catalogRevision, continuation } = decodeMessage(SyncRequest, body);
@@ -130,6 +133,7 @@ test.each([
       return new Response(response);
     };
     for (let index = 0; index < 5; index++) {
+      if (lacksEnds && index === 2) await storeEarlierBlocks(ENDS);
       await phone.restart(false, { fetch });
       phone.device.requestSync();
       await runFor(30);

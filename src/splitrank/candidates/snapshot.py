@@ -11,6 +11,7 @@ from splitrank.candidates.index import CandidateIndex, Region
 from splitrank.candidates.layout import EXPERIMENT, REGION, SNAPSHOT
 from splitrank.candidates.region_variants import RegionVariants, VariantSource, get_region_variants
 from splitrank.candidates.samples import clear_sample_cache
+from splitrank.catalog.expired_offers import find_first_dated_revision
 from splitrank.compilation.fragments import FragmentKey, FragmentTable
 from splitrank.compilation.memory import Record, locate_buffer
 from splitrank.protocol.messages import SyncResponse
@@ -73,7 +74,7 @@ class ServingSnapshot:
             SyncResponse,
             catalog_revision=state.revision,
             total_block_count=encoder.plan.block_count,
-            first_schedule_revision=state.view.find_first_schedule_revision(encoder.region),
+            first_schedule_revision=find_first_dated_revision(state.view, encoder.region),
         )
         return Record(
             REGION,

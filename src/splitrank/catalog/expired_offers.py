@@ -1,5 +1,7 @@
 """The offers that have expired since a view was written. Readers hide them without waiting for a commit."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -78,6 +80,22 @@ def read_end_revisions(view: CatalogView, region: str, item_numbers: ItemNumbers
         if (chain := view.get_chain(name)).tables:
             revisions = np.maximum(revisions, chain.get_rows(item_numbers, REVISION_DTYPE)["revision"])
     return revisions
+
+
+def find_first_dated_revision(view: CatalogView, region: str) -> int:
+    """Return a revision that no schedule or end of `region` precedes, or 0 if it has neither."""
+    chains = (view.get_chain(name) for name in {OFFER_ENDS, OFFER_ENDS + region})
+    revisions = [table.min_revision for chain in chains for table in chain.tables]
+    return min(filter(None, [view.find_first_schedule_revision(region), *revisions]), default=0)
+
+
+def list_items_without_ends(view: CatalogView) -> ItemNumbers:
+    """Return the items with a date that have no row in OFFER_ENDS, as release 0.5.0 stores them."""
+    item_numbers = _list_due_items(view.get_chain(EXPIRATIONS), math.inf)
+    for region in view.list_suffixes(OFFER_ENDS):
+        rows = view.get_chain(OFFER_ENDS + region).get_rows(item_numbers, REVISION_DTYPE)
+        item_numbers = item_numbers[rows["revision"] == 0]
+    return item_numbers
 
 
 def index_expired_offers(view: CatalogView, unix_time: float, first_revision: int, step: int = 1) -> Segment:

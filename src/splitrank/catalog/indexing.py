@@ -378,6 +378,12 @@ def _index_availabilities(changes: Iterable[ItemChange]) -> Segment:
     )
 
 
+def index_offer_ends(entries: Iterable[SourceEntry], item_numbers: Container[int]) -> Segment:
+    """Return all rows of OFFER_ENDS and AVAILABILITIES for the dated `entries` with `item_numbers`."""
+    selected = (each for each in entries if each.item_number in item_numbers and _has_dates(each.item))
+    return _index_availabilities((None, entry) for entry in selected)
+
+
 def _list_expirations(item: CatalogItem) -> _RegionalRows:
     dates = [date for date in item.list_expiration_dates() if date > item.passed_expiration_date]
     period_start, period_end = item.variant_period or (0, 0)

@@ -53,6 +53,7 @@ _URGENT_REPLACED_TIMEOUT_SECONDS = 2.0
 _MAX_PLANNING_DUTY_CYCLE = 0.05
 _POLL_INTERVAL_SECONDS = 5.0
 _EXPIRATION_INTERVAL_SECONDS = 1.0  # Dates are whole seconds.
+_END_INDEXING_INTERVAL_SECONDS = 3600.0
 _TIMER_MARGIN_SECONDS = 0.01
 _MARKERS_PER_COLLECTION = 10_000
 _FILING_RETRY_SECONDS = 60.0  # A failed attempt may have sent the whole blob.
@@ -154,6 +155,7 @@ async def run_catalog_maintenance(
                 indexer.relate_items,
                 indexer.compact_if_needed,
                 indexer.index_stored_skus,
+                indexer.index_stored_ends,
                 GarbageCollector(store).collect_while_urgent,
             )
             step_tasks = [tasks.create_task(_repeat_step(step)) for step in steps]
@@ -201,7 +203,7 @@ class _Indexer:
         self._has_head = False
         self._planned_revision = 0
         self._swap_revisions = deque([0], STOCKOUT_INTERVAL_COUNT)
-        self._plans_due_at = self._pages_due_at = -math.inf
+        self._plans_due_at = self._pages_due_at = self._ends_due_at = -math.inf
         self._relating_due_at = get_monotonic_time() + RELATING_INTERVAL_WALL_SECONDS
         self._swaps_due_at = get_monotonic_time() + SWAP_INTERVAL_SECONDS / time_scale
 
@@ -252,6 +254,12 @@ class _Indexer:
         head = await poll_head(self._store)
         if head and not head.has_sku_index and await can_raise_format(self._store, head, FORMAT_VERSION):
             await self._writer.index_skus()
+
+    async def index_stored_ends(self) -> None:
+        """It repeats, because nodes of release 0.5.0 still write during a rolling upgrade."""
+        if get_monotonic_time() >= self._ends_due_at and await poll_head(self._store):
+            await self._writer.index_offer_ends()
+            self._ends_due_at = get_monotonic_time() + _END_INDEXING_INTERVAL_SECONDS
 
     async def compact_if_needed(self) -> None:
         head = await poll_head(self._store)

@@ -19,6 +19,7 @@ from splitrank.catalog.announcements import announce_blob
 from splitrank.catalog.committer import BuildHead, Committer
 from splitrank.catalog.compaction import merge_chains
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
+from splitrank.catalog.expired_offers import list_items_without_ends
 from splitrank.catalog.head import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, CatalogHead, Space, commit_head
 from splitrank.catalog.item import CatalogBusyError, DescribedItem
 from splitrank.catalog.plans import create_snapshot
@@ -247,6 +248,25 @@ class Rebuilder:
                 later_skus = index_sku_changes(indexing.list_changes(base.entries, later.values()))
                 rows = merge_segments([segment, index_outdated(later), later_skus])
                 return await self._builder.append_revision(head, rows)
+
+            await self.commit_rebuild(base, append_rows)
+
+    async def index_offer_ends(self) -> None:
+        """Index the expiration dates that an earlier release stored, so that devices get them."""
+        _, view = await self.load_view()
+        if not (item_numbers := set((await asyncio.to_thread(list_items_without_ends, view)).tolist())):
+            return
+        async with self.start_rebuild() as base:
+            segment = await asyncio.to_thread(indexing.index_offer_ends, base.entries.values(), item_numbers)
+
+            async def append_rows(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
+                later_numbers = [base.entries[name].item_number for name in later if name in base.entries]
+                current = {
+                    name: table.select_rows(~np.isin(table.keys, later_numbers))
+                    for name, table in segment.items()
+                }
+                rows = merge_segments([current, indexing.index_offer_ends(later.values(), item_numbers)])
+                return await self._builder.append_revision(head, rows) if rows else head
 
             await self.commit_rebuild(base, append_rows)
 

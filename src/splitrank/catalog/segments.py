@@ -41,6 +41,10 @@ class Table:
     def max_revision(self) -> int:
         return int(self.columns["revision"].max(initial=0))
 
+    @cached_property
+    def min_revision(self) -> int:
+        return int(self.columns["revision"].min())
+
     def select_rows(self, selection: IndexArray | MaskArray) -> "Table":
         columns = {name: column[selection] for name, column in self.columns.items()}
         return Table(self.keys[selection], columns, self.content)

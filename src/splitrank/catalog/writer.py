@@ -56,6 +56,7 @@ class CatalogWriter:
         self.compact = rebuilder.compact
         self.improve_dictionary = rebuilder.improve_dictionary
         self.index_skus = rebuilder.index_skus
+        self.index_offer_ends = rebuilder.index_offer_ends
 
         changes = ChangeWriter(store, builder, committer, rebuilder, journal)
         self.apply_changes = changes.apply_changes

@@ -52,6 +52,7 @@ class SyncState(Message, frozen=True, kw_only=True):
     switch_revision: UInt53 = 0  # The highest ever installed.
     moved_offers: tuple[bytes, ...] = ()
     first_schedule_revision: UInt53 = 0  # The last one other than 0.
+    has_offer_ends: bool = False  # False if an SDK up to 0.5.0, which ignores them, installed the response.
 
     @property
     def allows_uploads(self) -> bool:
@@ -247,6 +248,7 @@ def apply_sync_response_in_steps(
     withdrawals = None
     if keeps_items and cache.state.library_id in (b"", response.library_id):
         withdrawals = cache.withdrawals.add_response(response, cache.state.catalog_revision)
+    known_first_revision = cache.state.first_schedule_revision if cache.state.has_offer_ends else 0
     state = SyncState(
         model_version=model.version,
         feature_space=model.feature_space,
@@ -268,12 +270,13 @@ def apply_sync_response_in_steps(
         is_reranking_disabled_by_arm=switches.is_reranking_disabled_by_arm and may_rerank,
         withdrawals=withdrawals,
         moved_offers=response.moved_offers if keeps_items else (),
-        first_schedule_revision=response.first_schedule_revision or cache.state.first_schedule_revision,
+        first_schedule_revision=response.first_schedule_revision or known_first_revision,
+        has_offer_ends=True,
         switch_revision=max(response.switch_revision, cache.state.switch_revision),
     )
     first_revision = response.first_schedule_revision
-    # An earlier SDK installed that revision without its schedules, so the next sync starts before it.
-    is_first_notice = response.kept_block_count and not cache.state.first_schedule_revision
+    # An earlier SDK installed that revision without its schedules or ends, so the next sync starts before it.
+    is_first_notice = response.kept_block_count and not known_first_revision
     if is_first_notice and 0 < first_revision <= cache.state.catalog_revision:
         detail_lag = max(state.detail_lag, state.catalog_revision - first_revision + 1)
         state = msgspec.structs.replace(state, continuation=b"", detail_lag=detail_lag)

@@ -2,6 +2,7 @@
 
 import {
   type Block,
+  ENDS,
   PART_NAMES,
   SCHEDULES,
   SKUS,
@@ -124,6 +125,7 @@ function* loadItems(records: Records): Steps<Cache> {
   const lacksCounters = rules?.digest.length === COUNTER_RULES_DIGEST_SIZE && !rules.counters;
   if (rules && (inlineBlocks.length < inlineBlockCount || lacksCounters)) rules.digest = Uint8Array.of(0);
   const blocks = yield* loadBlocks(records, "library", blockChecksums.slice(inlineBlockCount));
+  if (!blocks[0]?.[ENDS]) fields.cursor.firstScheduleRevision = 0; // An earlier SDK ignored the ends since then.
   return limitBlocks(
     { ...fields, dictionary, blocks, slate: { references, scores, blocks: inlineBlocks } },
     Infinity,
