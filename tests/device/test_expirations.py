@@ -1,7 +1,9 @@
 """A device without a sync shows no item after its expiration date, whichever way the item reached it."""
 
 import dataclasses
+import itertools
 import math
+from datetime import UTC, datetime
 from functools import partial
 from random import Random
 
@@ -14,12 +16,15 @@ from fixtures.catalog_phone import CatalogPhone
 from fixtures.clocks import override_clock
 from fixtures.scripted_gateway import START_TIME
 from fixtures.seeds import list_seeds
+from fixtures.shop_model import CURRENCIES
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.personal_slates import Candidate
 from splitrank.catalog.item import Offer
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
+from splitrank.catalog.readers.files import read_catalog
 from splitrank.device.cache import SyncState
+from splitrank.device.candidates import build_candidate_set
 from splitrank.device.library import EMPTY_TEXTS
 from splitrank.protocol.personal_slates import format_personal_slate
 
@@ -154,3 +159,43 @@ def test_library_of_an_earlier_sdk_gets_its_dates_after_the_upgrade(has_first_da
     sync()
     assert client.cache.library.list_offer_ends()[1].tolist() == [END_TIME]
     assert client.create_request().catalog_revision == catalog.revision
+
+
+def _format_date(day_count):
+    return datetime.fromtimestamp(START_TIME + DAY * day_count, UTC).isoformat()
+
+
+def draw_variant_rows(random):
+    """Return a CSV file of one product whose variants have their own dates and stock in each region."""
+    lines = ["item_id,variant_id,title,region,price,expiration_date,availability"]
+    for index, (region, currency) in itertools.product(range(3), CURRENCIES.items()):
+        if not region or random.random() < 0.4:
+            date = random.choice(["", *map(_format_date, range(1, 4))])
+            stock = random.choice(["in stock", "in stock", "out of stock"])
+            lines.append(f"a,S{index},A,{region},{random.randint(1, 99)} {currency},{date},{stock}")
+    return "\n".join(lines) + "\n"
+
+
+@pytest.mark.parametrize("seed", list_seeds(3))
+def test_offline_device_agrees_with_a_later_import_of_regional_variants(tmp_path, seed):
+    def import_rows(catalog):
+        file, stored = read_catalog(path), catalog.entries.get("a")
+        items = file.items + file.unavailable_items
+        catalog.apply_changes([file.create_import_patch(each, stored and stored.item) for each in items])
+
+    def count_items(client, unix_time):
+        return build_candidate_set(client.cache, 0).match_unexpired_rows(unix_time)[0].sum()
+
+    random, path, catalog = Random(seed), tmp_path / "a.csv", LocalCatalog(create_items(1))
+    clients = {region: CompactClient(region=region) for region in CURRENCIES}
+    for _ in range(6):
+        path.write_text(draw_variant_rows(random))
+        import_rows(catalog)
+        for client in clients.values():
+            client.catch_up(catalog)
+        for unix_time in range(START_TIME + DAY, START_TIME + 4 * DAY, DAY):
+            with override_clock(get_unix_time=partial(float, unix_time)):
+                import_rows(later_catalog := LocalCatalog(create_items(1)))
+                for region, client in clients.items():
+                    (later_client := CompactClient(region=region)).catch_up(later_catalog)
+                    assert count_items(client, unix_time) == count_items(later_client, unix_time)

@@ -15,7 +15,14 @@ from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.expired_offers import OFFER_ENDS
-from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, DescribedItem, Offer
+from splitrank.catalog.item import (
+    DEFAULT_OFFER,
+    PRICE_FIELDS,
+    CatalogError,
+    CatalogItem,
+    DescribedItem,
+    Offer,
+)
 from splitrank.catalog.price_schedules import (
     compute_schedules,
     find_changed_regions,
@@ -32,6 +39,7 @@ from splitrank.catalog.sku_codes import SKU_CODES, read_displays
 from splitrank.catalog.sku_index import index_sku_changes
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_ITEM_DISPLAY_BYTES, MAX_REGION_COUNT
+from splitrank.catalog.variants import find_default_end
 from splitrank.catalog.vector_dimensions import check_dimensions, index_dimensions
 from splitrank.catalog.view import (
     AVAILABILITIES,
@@ -357,10 +365,11 @@ def _list_availabilities(item: CatalogItem) -> _RegionalRows:
 
 def _list_dated_availabilities(item: CatalogItem) -> _RegionalRows:
     """Each row also has its time in OFFER_ENDS."""
-    rows, offer_dates = {}, {offer.region: offer.expiration_date for offer in item.offers}
+    rows, offers, default_end = {}, {offer.region: offer for offer in item.offers}, find_default_end(item)
     for region, row in _list_availabilities(item).items():
-        dates = (item.expiration_date, offer_dates.get(region)) if row[1] == Availability.AVAILABLE else ()
-        rows[region] = (*row, min(filter(None, dates), default=0))
+        offer = offers.get(region, DEFAULT_OFFER)
+        dates = item.expiration_date, offer.expiration_date, default_end if offer.available is None else None
+        rows[region] = (*row, min(filter(None, dates), default=0) if row[1] == Availability.AVAILABLE else 0)
     return rows
 
 
@@ -401,6 +410,8 @@ def _drop_equal_offers(change: ItemChange) -> ItemChange:
     """A region's rows depend only on its offer and on the defaults, so a change of one spares the others."""
     old, entry = change
     if not (old and old.offers and (item := entry.item) and _get_defaults(old) == _get_defaults(item)):
+        return change
+    if find_default_end(old) or find_default_end(item):  # It depends on all offers.
         return change
     if len(old.offers) == len(item.offers):
         is_changed = list(map(ne, old.offers, item.offers))

@@ -101,7 +101,8 @@ def fold_availability(
         offers.append(Offer(region, available=bool(sellers), expiration_date=date))
     # The item's own date also ends each offer, so an earlier end of its default row needs `available`.
     expiration_date, default_date = find_last_date(dates), find_last_date(default_dates)
-    has_expired = default_date != expiration_date and (default_date or math.inf) <= unix_time
+    has_earlier_default = default_date is not None and default_date != expiration_date
+    has_expired = has_earlier_default and (default_date or math.inf) <= unix_time
     is_available = bool(default_dates) and not has_expired
     stated_regions = {
         offer.region for each in variants for offer in each.offers if offer.available is not None
@@ -110,7 +111,9 @@ def fold_availability(
         Offer(
             offer.region,
             available=offer.available
-            if offer.region in stated_regions or offer.available != is_available
+            if offer.region in stated_regions
+            or offer.available != is_available
+            or (has_earlier_default and offer.available)
             else None,
             expiration_date=None if offer.expiration_date == expiration_date else offer.expiration_date,
         )
@@ -124,6 +127,21 @@ def fold_availability(
         regions=tuple(dict.fromkeys(visible_regions)) if all(each.regions for each in variants) else (),
         offers=tuple(offer for offer in offers if offer != Offer(offer.region)),
     )
+
+
+def find_default_end(item: CatalogItem | None) -> int | None:
+    """Return the time at which `available` will become false, if that precedes the item's own date."""
+    if not (item and item.available and item.variant_period and item.offers and item.variant_rows[1:]):
+        return None
+    listed = [each for each in item.variant_rows if each.is_listed]
+    defaults = [each for each in listed if not each.regions] or listed
+    date = find_last_date(each.expiration_date for each in defaults if each.available)
+    if date in (None, item.expiration_date):
+        return None
+    # An earlier release left the regions that outlast it without an `available` of their own.
+    later_offers = fold_availability(item, item.variants, date).offers
+    has_own_rows = all(item.get_offer(each.region).available for each in later_offers if each.available)
+    return date if has_own_rows else None
 
 
 def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_time: float) -> CatalogItem:
