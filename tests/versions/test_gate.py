@@ -190,6 +190,14 @@ def test_weights_of_skips_need_a_gain_on_many_views_and_no_trial(arguments, fact
     assert gate.weights[SKIP_INDEX] == FIRST_WEIGHTS[SKIP_INDEX]
 
 
+def test_weight_of_skips_that_was_raised_does_not_fall_without_a_trial():
+    """An outage or a pause cancels a trial, and the rest of that round has none."""
+    weights, training_weights = FIRST_WEIGHTS + NEXT_ITEM_DELTA, FIRST_WEIGHTS + NEXT_ITEM_DELTA
+    weights[27], training_weights[27] = 0, -1  # Version 1 has -0.75.
+    gate = advance_gate(open_gate(1, weights), 2, training_weights, (), create_validator(), ends_round=False)
+    assert gate.weights[27] == 0
+
+
 def test_version_that_accepts_only_the_biases_records_their_gain():
     def measure_gain(proposal, weights):
         return Gain(float((proposal - weights)[FEATURE_COUNT:].any()) / 64, 1 / 1024)

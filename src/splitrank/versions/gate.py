@@ -13,7 +13,8 @@ with that weight unchanged. The feature weights are tested first, and then the c
 Views have no skips, so the weights of skips have their own rule while no trial runs. It needs a set of at
 least 1,000 sequences of views, on which the validated weights gain 0.002 over version 1 by 3 standard errors.
 A weight of skips that training has lowered by 3/32 from version 1 then follows it, in steps of at least 1/32,
-to at most 1/4 below version 1. It never rises. See journal/bug-late-deltas-workload.md.
+to at most 1/4 below version 1. It never rises, and it stays if it was raised by 3/32, as by a trial. See
+journal/bug-late-deltas-workload.md.
 
 A round's cohort is the devices for which the first four bytes of the digest of `cohort_seed || device_id`, as
 a little-endian integer, are below comparison_fraction * 2^32. A trial's candidate is halfway between the
@@ -153,7 +154,8 @@ def _lower_skip_weights(
     first_weights = create_starting_weights()
     proposal = np.maximum(training_weights, first_weights - _MAX_SKIP_CHANGE)
     is_changed = (proposal <= first_weights - _MIN_SKIP_CHANGE) & (proposal <= weights - _MIN_SKIP_STEP)
-    if not (is_changed := is_changed & _IS_SKIP).any():
+    is_changed &= _IS_SKIP & (weights < first_weights + _MIN_SKIP_CHANGE)
+    if not is_changed.any():
         return None
     gain = validator.measure_gain(weights, first_weights)
     if gain.mean - _Z_SCORE * gain.standard_error <= _MAX_LOSS:
