@@ -449,3 +449,15 @@ def test_refunded_quantity_without_the_ordered_one_voids_no_purchase(write_file)
     with pytest.raises(TableError, match="'qty_refunded' may hold"):
         list_purchased_items(path)
     assert list_purchased_items(path, columns={"quantity": "qty_ordered"}) == ["hat", "cap"]
+
+
+def test_shopify_terminal_is_no_device(write_file):
+    content = "Name,Financial Status,Total,Location,Device ID,{}\n#1,paid,5,,,a\n#2,paid,7,Shop,3,b\n"
+    for name in ("customer_id", "experiment_unit"):
+        assert sum_orders(write_file(content.format(name))) == {"a": 5, "b": 7}
+    assert sum_orders(write_file(content.replace("paid,7,Shop,3,b", "paid,7,Shop,3,").format(name))) == {
+        "a": 5
+    }
+    with pytest.raises(TableError, match="point-of-sale terminal"):
+        sum_orders(write_file(content.format("Email")))
+    assert sum_orders(write_file(content.format("Email")), columns={"device": "Device ID"}) == {"3": 7}

@@ -78,9 +78,13 @@ _CURRENCY_NAME = re.compile(r"(currency|währung|devise|moneda|valuta)(code|symb
 _MAX_STATUS_CHARACTERS = 24
 
 
+def _is_shopify_export(table: StoredTable) -> bool:
+    return not {"financialstatus", "lineitemsku"}.isdisjoint(table.normalized_header)
+
+
 def assign_status_columns(table: StoredTable, validities: dict[str, bool]) -> dict[str, list[int]]:
     """Assign columns that their values identify. Return the further columns of each validity field."""
-    is_shopify = not {"financialstatus", "lineitemsku"}.isdisjoint(table.normalized_header)
+    is_shopify = _is_shopify_export(table)
     extra_indexes = {
         field: table.list_alias_indexes(field)
         for field in ("status", "payment_status", "fulfillment_status", "cancelled_at", "is_test")
@@ -213,10 +217,30 @@ def _complete_unit_column(table: StoredTable, index: int) -> int:
     return table.append_column(table.header[index], cells, (index, device_index))
 
 
+def _ignore_terminal_column(table: StoredTable) -> None:
+    """Shopify's own "Device ID" is that of a point-of-sale terminal. It follows "Location"."""
+    indexes = [table.indexes["device"], *table.list_alias_indexes("device")]
+    index = next((each for each in indexes if table.header[each].strip() == "Device ID"), None)
+    if index is None or not _is_shopify_export(table):
+        return
+    others = {table.normalized_header[each]: each for each in indexes if each != index}
+    is_terminal = not {"employee", "location"}.isdisjoint(table.normalized_header)
+    if is_terminal and others:
+        table.ignore_column(index)
+        names = map(normalize_name, ("device", *DEVICE_NAMES))
+        table.indexes["device"] = next(others[name] for name in names if name in others)
+    elif index == table.indexes["device"] and (is_terminal or others):
+        raise TableError(
+            "in a Shopify export, the column 'Device ID' identifies a point-of-sale terminal;"
+            " name the column of the identifiers that assign the arms with --column device=NAME"
+        )
+
+
 def check_device_column(table: StoredTable) -> None:
     """Refuse a recognized `device` column that does not hold what the arms are hashed from."""
     if "device" in table.options.columns:
         return
+    _ignore_terminal_column(table)
     index = table.indexes["device"] = _complete_unit_column(table, table.indexes["device"])
     if types := _DEVICE_TYPES.intersection(map(str.casefold, table.read_values(index))):
         raise TableError(

@@ -62,6 +62,9 @@ class StoredTable:
         self.normalized_header.append(normalize_name(name))
         return len(self.header) - 1
 
+    def ignore_column(self, index: int) -> None:
+        self._ignored_names.add(self.normalized_header[index])
+
     def list_unused_indexes(self) -> list[int]:
         """Return the columns that have no field, and that no option ignores."""
         return [
