@@ -77,3 +77,11 @@ def test_repeated_row_of_an_export_is_one_variant(tmp_path, header, rows):
     assert len(catalog["hat"].variants) == 2
     with pytest.raises(CatalogError, match=r"the variant 'hat \(.*already on line \d, with other values"):
         catalog.import_file(header + rows.format(10) + rows.format(9))
+
+
+def test_variants_of_an_export_may_differ_only_in_an_option_that_it_lacks(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(
+        "Handle,Title,Option1 Value,Option2 Value,Variant Price\nhat,Hat,S,Red,12\nhat,,S,Red,10\n"
+    )
+    assert sorted(each.price for each in catalog["hat"].variants) == ["10", "12"]

@@ -213,3 +213,18 @@ def kill_process(_shared, _argument):
 def test_killed_worker_is_an_error(tmp_path):
     with start_processes(tmp_path) as workers, pytest.raises(WorkerError, match="killed"):
         [*workers.map_tasks(kill_process, None, range(3))]
+
+
+@pytest.mark.parametrize("block_bytes", [1, 1 << 30])
+@pytest.mark.parametrize(("stock", "expected"), [(0, {"5": "5"}), (1, {"2": "20", "5": "5"})])
+async def test_top_of_three_levels_is_no_product(tmp_path, monkeypatch, block_bytes, stock, expected):
+    monkeypatch.setattr(split_tables, "BLOCK_BYTES", block_bytes)
+    monkeypatch.setattr(split_tables, "PART_BYTES", 10)
+    (path := tmp_path / "products.csv").write_text(
+        f"id,parent_id,name,price,stock\n1,,Shirt,,\n2,1,Red,,\n3,2,S,20,{stock}\n4,2,M,20,0\n5,,Mug,5,1\n"
+    )
+    async with open_catalog(tmp_path) as catalog:
+        await catalog.writer.import_items(
+            read_import(path, CatalogOptions(), ImportChecks(), Workers(), print)
+        )
+        assert {key: each.offer.price for key, each in (await catalog.get_served_items()).items()} == expected

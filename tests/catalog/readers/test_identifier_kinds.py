@@ -181,3 +181,13 @@ def test_placeholder_names_no_group(tmp_path, placeholder):
     rows = f"drill,{placeholder},Drill,129\nscrew,{placeholder},Screw,1\nS,hat,Hat,5\n"
     catalog.import_file("id,item_group_id,title,price\n" + rows)
     assert catalog.list_prices() == {"drill": "129", "screw": "1", "hat": "5"}
+
+
+@pytest.mark.parametrize(
+    ("column", "price"), [("parent_id", "5"), ("Parent SKU", "5"), ("item_group_id", "6.00")]
+)
+@pytest.mark.parametrize("rows", ["20,7,250 ml,6\n21,7,500 ml,10\n", "20,7,Red,6\n"])
+def test_option_values_with_a_common_word_are_variants(tmp_path, column, price, rows):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(f"id,{column},title,price\n7,,Oil,{price}\n{rows}")
+    assert (catalog["7"].title, catalog["7"].price) == ("Oil", "6")

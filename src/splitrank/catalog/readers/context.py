@@ -39,6 +39,7 @@ _PUBLIC_ATTRIBUTES: ColumnNames = {
 _OFFER_FIELDS = (
     "price", "currency", "sale_price", "sale_start", "sale_end", "available", "compare_at_price", "included",
 )  # fmt: skip
+PARENT_COLUMNS = ("parent_id", "parent_sku")
 DATABASE_NULLS = frozenset({"NULL", "\\N"})
 _MIN_UNIX_TIME = 2 * 86400  # After the end of 1970-01-01 in every time zone.
 _PATH = re.compile(r"attributes\.(.+)|offers\.(.+)\.([^.]+)", re.IGNORECASE)
@@ -115,8 +116,15 @@ class ReadContext:
 
     def has_unique_options(self, identifiers: Sequence[str]) -> bool:
         """Whether no other variant can have these. A file may lack the later option columns."""
-        has_options = any(name.startswith("option:") for name in identifiers)
-        return has_options and (len(identifiers) > 1 or "option_value_2" in self.columns)
+        if not (options := [name for name in identifiers if name.startswith("option:")]):
+            return False
+        has_one_option = "option_value_2" in self.columns and options[0].endswith("//")
+        return len(identifiers) > 1 or has_one_option or "option_value_3" in self.columns
+
+    @property
+    def has_parent_column(self) -> bool:
+        """Whether `item_group_id` refers to a row, whereas groups may be numbered separately."""
+        return self.has_column("item_group_id", *PARENT_COLUMNS)
 
     def has_column(self, field: str, *names: str) -> bool:
         return normalize_name(self.columns.get(field, "")) in map(normalize_name, names)

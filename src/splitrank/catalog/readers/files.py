@@ -376,7 +376,8 @@ def _create_catalog(
         price_table,
         context.times.current_time,
         context.dropped_values,
-        checks_parent_rows="item_group_id" not in options.columns,
+        checks_parent_rows=not (context.has_parent_column or "item_group_id" in options.columns),
+        may_nest_groups=context.has_parent_column,
     )
     return CatalogFile(
         path=path,

@@ -16,6 +16,7 @@ from splitrank.catalog.validation import check_variant_count, clean_skus
 from splitrank.catalog.variants import fold_variants, select_values
 
 _LISTED = (None, Exclusion.OUT_OF_STOCK)
+_ZERO_FRACTION = re.compile(r"[.,]00?(?![0-9])")
 _WORD = re.compile(r"\w{2,}")
 
 
@@ -50,9 +51,11 @@ def fold_listings(
     dropped_values: DroppedValues,
     *,
     checks_parent_rows: bool,
+    may_nest_groups: bool,
 ) -> Products:
     first_listings: dict[str, Listing] = {}
     groups: dict[str, list[Listing]] = {}  # Not of products with one plain row, which saves a list per item.
+    priced_group_ids: set[str] = set()
     vector_size, embedding_version = 0, None
     for row_count, listing in enumerate(listings, 1):
         item = listing.item
@@ -71,6 +74,8 @@ def fold_listings(
                 )
             embedding_version = item.embedding_version
         price_table.add_listing(listing)
+        if may_nest_groups and listing.has_parent and is_price(item.price):
+            priced_group_ids.add(item.item_id)
         first_listing = first_listings.setdefault(item.item_id, listing)
         if first_listing is not listing:
             groups.setdefault(item.item_id, [first_listing]).append(listing)
@@ -92,6 +97,9 @@ def fold_listings(
         parents, variants = _split_group(_merge_rows(group))
         if checks_parent_rows and parents and item_id.isdecimal():
             _check_parent_row(parents[0], [each for each in variants if each.has_parent])
+        if priced_group_ids and _has_only_subgroups(parents, variants, priced_group_ids):
+            products.exclusions[item_id] = Exclusion.HIDDEN  # Each of its subgroups is a product.
+            continue
         excluded_variants = [each for each in variants if each.exclusion not in _LISTED]
         if exclusion := next((each.exclusion for each in parents if each.exclusion not in _LISTED), None):
             products.exclusions[item_id] = exclusion
@@ -124,6 +132,16 @@ def fold_listings(
             products.exclusions[item_id] = Exclusion.OUT_OF_STOCK
             products.unavailable_items.append(product)
     return products
+
+
+def _has_only_subgroups(parents: list[Listing], variants: list[Listing], priced_group_ids: set[str]) -> bool:
+    """Whether the rows are the upper two of three levels, such as a model and the colors above its sizes."""
+    if not (parents and variants):
+        return False
+    rows = (*parents, *variants)
+    if any(is_price(each.item.price) or each.regional_listings for each in rows):
+        return False
+    return not any(priced_group_ids.isdisjoint(each.identifiers) for each in variants)
 
 
 def _name_variant(listing: Listing) -> str:
@@ -178,7 +196,7 @@ def _split_group(group: list[Listing]) -> tuple[list[Listing], list[Listing]]:
         is_shared_offer = listing.region and not listing.identifiers and len(group) > 1
         is_parent = not listing.is_variant or is_shared_offer or (has_children and not listing.has_parent)
         (parents if is_parent else variants).append(listing)
-        if is_parent and listing.has_quantity and not listing.exclusion and _is_price(listing.item.price):
+        if is_parent and listing.has_quantity and not listing.exclusion and is_price(listing.item.price):
             # Some shops make the first variant the parent of the others.
             variants.append(replace(listing, identifiers=(*listing.identifiers, listing.item.item_id)))
     default_rows = [listing for listing in variants if not listing.region]
@@ -194,9 +212,9 @@ def _split_group(group: list[Listing]) -> tuple[list[Listing], list[Listing]]:
 
 def _check_parent_row(parent: Listing, variants: Sequence[Listing]) -> None:
     """Refuse a row that looks like another product. Offers and groups are often numbered separately."""
-    titles, prices = ({getattr(each.item, name).strip() for each in variants} for name in ("title", "price"))
-    price, title = parent.item.price.strip(), parent.item.title
-    if not (variants and title and _is_price(price) and all(titles) and all(prices)) or price in prices:
+    title, titles = parent.item.title, {each.item.title.strip() for each in variants}
+    price, *prices = (_ZERO_FRACTION.sub("", each.item.price.strip()) for each in (parent, *variants))
+    if not (variants and title and is_price(price) and all(titles) and all(prices)) or price in prices:
         return
     words = [{*_WORD.findall(each.casefold())} for each in titles]
     text, own_words = " ".join(titles).casefold(), _WORD.findall(title.casefold())
@@ -262,10 +280,10 @@ def _has_parent_price(variant: Listing, parent: Listing) -> bool:
     is_plain = variant.has_parent and not (
         variant.region or variant.item.sale_price or variant.compare_at_price
     )
-    return is_plain and _is_price(price) and variant.item.price.strip() in ("", price)
+    return is_plain and is_price(price) and variant.item.price.strip() in ("", price)
 
 
-def _is_price(text: str) -> bool:
+def is_price(text: str) -> bool:
     return any(digit in "123456789" for digit in text)
 
 

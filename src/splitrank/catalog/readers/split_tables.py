@@ -15,13 +15,15 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers import flat
+from splitrank.catalog.readers.context import PARENT_COLUMNS
 from splitrank.catalog.readers.files import CatalogFile, TablePlan, name_errors, open_catalog_table
+from splitrank.catalog.readers.folding import is_price
 from splitrank.catalog.readers.listings import MAX_ROW_COUNT
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogOptions
 from splitrank.catalog.readers.pricing import PriceEvidence
 from splitrank.catalog.source import KeyRange, compute_item_keys
 from splitrank.runtime.workers import Workers
-from splitrank.tables.delimited import Table
+from splitrank.tables.delimited import Table, normalize_name
 
 PART_BYTES = 1 << 22  # A worker needs 20 to 50 times as much memory.
 BLOCK_BYTES = 1 << 23  # A smaller table is not split, because the workers take seconds to start.
@@ -39,10 +41,21 @@ class _Block(NamedTuple):
     keys: NDArray[np.uint64]
     offsets: NDArray[np.uint32]  # In `content`; one more than `keys`.
     content: memoryview
+    unpriced_keys: NDArray[np.uint64]  # Of the rows without a price that name a parent.
 
 
 def _join_rows(count: int, contents: Iterable[bytes | memoryview | msgspec.Raw]) -> memoryview:
     return memoryview(b"".join([_ARRAY_HEADER.pack(0xDD, count), *contents]))
+
+
+def _list_unpriced_children(plan: TablePlan, chunks: list[bytes]) -> Iterator[str]:
+    name = normalize_name(plan.columns.get("item_group_id", ""))
+    if "price" not in plan.indexes or name not in map(normalize_name, PARENT_COLUMNS):
+        return
+    id_index, price_index = plan.indexes["item_id"], plan.indexes["price"]
+    for _, cells in chain.from_iterable(map(_ROWS_DECODER.decode, chunks)):
+        if not is_price(cells[price_index]) and flat.find_product_id(cells, plan.indexes) != cells[id_index]:
+            yield cells[id_index]
 
 
 def _sort_block(plan: TablePlan, chunks: list[bytes]) -> _Block:
@@ -52,7 +65,8 @@ def _sort_block(plan: TablePlan, chunks: list[bytes]) -> _Block:
     order = keys.argsort(kind="stable")
     encoded_rows = [encoded_rows[index] for index in order.tolist()]
     offsets = np.cumsum([0, *map(len, encoded_rows)], dtype=np.uint32)
-    return _Block(keys[order], offsets, memoryview(b"".join(encoded_rows)))
+    unpriced_keys = compute_item_keys(_list_unpriced_children(plan, chunks))
+    return _Block(keys[order], offsets, memoryview(b"".join(encoded_rows)), unpriced_keys)
 
 
 def _read_blocks(table: Table) -> Iterator[list[bytes]]:
@@ -115,7 +129,7 @@ class SplitTable:
 
 
 def split_table(path: Path, options: CatalogOptions, workers: Workers) -> SplitTable | None:
-    """Return None for a small file, and for a format whose rows depend on those of other products."""
+    """Return None for a small file, and for one whose rows depend on those of other products."""
     with open_catalog_table(path, options) as opened:
         if opened is None or opened[1].format in SHOP_FORMATS:
             return None
@@ -132,5 +146,8 @@ def split_table(path: Path, options: CatalogOptions, workers: Workers) -> SplitT
                 yield chunks
 
         sorted_blocks = [*workers.map_tasks(_sort_block, plan, record_blocks())]
+        unpriced_keys = np.concatenate([block.unpriced_keys for block in sorted_blocks])
+        if any(np.isin(block.keys, unpriced_keys).any() for block in sorted_blocks):  # It has three levels.
+            return None
         last_line = _ROWS_DECODER.decode(last_chunk)[-1][0]
         return SplitTable(PartReader(plan, last_line, table.unterminated_cell), sorted_blocks)
