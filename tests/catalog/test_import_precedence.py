@@ -10,6 +10,7 @@ import pytest
 from fixtures.catalog import create_item, create_items, open_catalog, pause_build
 from fixtures.catalog_requests import create_request
 from fixtures.seeds import list_seeds
+from splitrank.catalog.differences import create_change, list_operations
 from splitrank.catalog.head import read_head
 from splitrank.catalog.import_sources import ItemList
 from splitrank.catalog.item import CatalogError
@@ -335,7 +336,6 @@ async def test_change_reaches_a_sku_that_a_request_has_stopped_the_file_from_sha
         assert await shop.list_prices() == {"shirt": "25", "vest": "9", "mug": "12"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-changes-of-shared-skus.md")
 @pytest.mark.parametrize("is_prepared", [False, True])
 async def test_change_of_a_sku_of_the_file_misses_its_next_product(tmp_path, is_prepared):
     async with open_shop(tmp_path, format_rows({"M": 25})) as shop:
@@ -346,10 +346,53 @@ async def test_change_of_a_sku_of_the_file_misses_its_next_product(tmp_path, is_
         assert not (await shop.catalog.writer.find_items(["vest"]))["vest"].sale_price
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/catalog-model-test.md")
 async def test_variant_of_the_file_inherits_nothing_from_a_later_change(tmp_path):
     content = "item_id,item_group_id,title,price,expiration_date\nS,shirt,Shirt,20,2096-01-01\nmug,,Mug,12,\n"
     async with open_shop(tmp_path, content) as shop:
         async with shop.run_import(format_rows(SIZES), False):
             await shop.send_event("S", 1, expiration_date=1_500_000_000)
         assert await shop.list_prices() == {"shirt": "25", "mug": "12"}
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("source_version", [None, 1])
+async def test_change_reaches_the_unchanged_product_of_a_sku_that_the_file_stops_sharing(
+    tmp_path, is_prepared, source_version
+):
+    content = format_rows(SIZES) + "V,vest,Vest,40,true,1\n"
+    async with open_shop(tmp_path, content + "S,vest,Vest,45,true,1\n") as shop:
+        async with shop.run_import(content, is_prepared):
+            await shop.send_event("S", source_version, available=False)
+        assert (await shop.list_prices())["shirt"] == "25"
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("versions", [(None, None), (5, 4)])
+async def test_change_of_a_shared_sku_survives_a_further_owner(tmp_path, is_prepared, versions):
+    vest, cap = "V,vest,Vest,40,true,1\n", "C,cap,Cap,7,true,1\n"
+    async with open_shop(tmp_path, format_rows(SIZES) + vest + cap + "S,vest,Vest,45,true,1\n") as shop:
+        await shop.send_event("cap", 1, brand="Brand")
+        content = format_rows(SIZES, rank=2) + vest + cap.replace("7", "8")
+        async with shop.run_import(content, is_prepared, versions[1]):
+            await shop.send_event("S", versions[0], available=False)
+            await shop.send_event("cap", versions[1], skus=["C", "S"])
+        assert (await shop.list_prices())["shirt"] == "25"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/catalog-model-test.md")
+async def test_dates_without_a_version_restart_no_sale_that_the_file_ends(tmp_path):
+    content = "item_id,title,price,sale_price,sale_end\nmug,Mug,12,9,2020-01-01\n"
+    async with open_shop(tmp_path, content) as shop:
+        async with shop.run_import("Handle,Title,Variant Price\nmug,Mug,12\n", False):
+            await shop.send_event("mug", sale_start=1_500_000_000, sale_end=None)
+        assert not (await shop.catalog.writer.find_items(["mug"]))["mug"].sale_price
+
+
+async def test_update_of_another_variant_leaves_a_change_waiting_for_its_sku(tmp_path):
+    async with open_shop(tmp_path, format_rows(SIZES)) as shop:
+        await shop.send_event("XS", 1, price="9")
+        (path := tmp_path / "update.csv").write_text("item_id,variant_id,price\nshirt,S,21\n")
+        operations = list_operations(read_catalog(path).create_patches(), [], 2)
+        await shop.catalog.writer.submit_change(create_change(operations))
+        await shop.send_event("shirt", 3, skus=[*SIZES, "XS"])
+        assert (await shop.list_prices())["shirt"] == "9"

@@ -23,7 +23,10 @@ from splitrank.catalog.readers.partial_files import read_partial_catalog
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.store.sqlite import SqliteStore
 
-REGRESSION_SEEDS = (46, 53, 54, 130, 182, 232, 283, 309, 461, 1053, 1105, 3303)
+REGRESSION_SEEDS = (
+    *(46, 53, 54, 130, 182, 232, 283, 309, 461, 1053, 1105, 3303),
+    *(1423, 1603, 2509, 8166, 9449, 9490, 9616, 9997, 14445, 15248),
+)
 
 
 def read_price(offer):

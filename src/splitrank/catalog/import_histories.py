@@ -72,6 +72,11 @@ def _repeat_late_changes(
             yield repeated
 
 
+def _count_preceding_changes(history: History, import_number: int, source_version: int | None) -> int:
+    follows = (follows_import(each, import_number, source_version) for each in history.changes)
+    return max((count for count, is_later in enumerate(follows, 1) if not is_later), default=0)
+
+
 def split_changes(
     item: CatalogItem | None, history: History, import_number: int, source_version: int | None
 ) -> tuple[Sequence[AcceptedChange], list[AcceptedChange]]:
@@ -79,9 +84,7 @@ def split_changes(
 
     An import with a `source_version` has none of the former, because it holds them.
     """
-    changes = history.changes
-    follows = [follows_import(each, import_number, source_version) for each in changes]
-    index = max((count for count, is_later in enumerate(follows, 1) if not is_later), default=0)
+    changes, index = history.changes, _count_preceding_changes(history, import_number, source_version)
     earlier = changes[:index] if source_version is None else ()
     later = (*_repeat_late_changes(item, earlier, import_number), *changes[index:])
     return earlier, [replace(each, uses_edit=True) for each in later]
@@ -106,6 +109,21 @@ def list_later_skus(
     return skus
 
 
+def _rewind_item(
+    item: CatalogItem | None, history: History, operation: Operation, rules: ChangeRules, import_number: int
+) -> CatalogItem | None:
+    """Return `item` before the changes that follow an import, or as it is if `history` lacks that state."""
+    index = _count_preceding_changes(history, import_number, operation.source_version)
+    if not (item and history.older_count <= index < len(history.changes)):
+        return item
+    if restore_base(item, history, rules, is_used=True) is not history:
+        return item
+    state = apply_upserts(history.base, history.changes, rules, history.older_count, index)
+    # The reader has made the patch for `item`. One without `variants` cannot remove those of `state`.
+    is_single_row = isinstance(operation.upsert, ItemPatch) and not operation.upsert.variants
+    return item if is_single_row and state and len(state.variant_rows or state.skus) > 1 else state
+
+
 def apply_import(
     item: CatalogItem | None, history: History, operation: Operation, rules: ChangeRules, import_number: int
 ) -> Outcome:
@@ -118,7 +136,8 @@ def apply_import(
     change = create_accepted_change(operation, version, rules.unix_time, import_number)
     preceding = [*earlier, change]
     try:
-        imported = apply_upserts(item, preceding, rules, len(earlier) if item else 0)
+        state = _rewind_item(item, history, operation, rules, import_number)
+        imported = apply_upserts(state, preceding, rules, len(earlier) if item else 0)
         new_item = complete_item(apply_upserts(imported, [*preceding, *later], rules, len(preceding)), rules)
     except CatalogError:  # The file is not refused for fields that are invalid only with those of a change.
         imported = apply_upserts(item, [change], rules)

@@ -67,6 +67,7 @@ class ComparedPart:
     # The SKUs with a later change that may belong to an item of another part: the new ones whose change has
     # found an item, and the lost ones whose change has not.
     contested_skus: list[str]
+    changed_skus: list[tuple[str, str]]  # The file's SKUs that have a later change, each with its product.
     has_description: bool  # Whether any imported item has one.
     changes: memoryview  # Encoded _Changes.
     histories: memoryview  # An encoded list of those that change.
@@ -135,6 +136,15 @@ class ImportBase:
                 if any(each.is_pending for each in stored.histories.get_history(sku).changes):
                     yield sku
 
+    def _list_changed_skus(
+        self, items: Sequence[CatalogItem], histories: Histories
+    ) -> Iterator[tuple[str, str]]:
+        for item in items if histories.entries else ():
+            for sku in item.skus:
+                changes = histories.get_history(sku).changes if sku != item.item_id else ()
+                if any(follows_import(each, self.number, self.source_version) for each in changes):
+                    yield sku, item.item_id
+
     def compare_part(self, key_range: KeyRange, imported: ImportedItems) -> Comparison[ComparedPart]:
         item_ids, stored = [item.item_id for item in imported.items], {}
         if self.tables:
@@ -161,6 +171,7 @@ class ImportBase:
                 *self._list_contested_skus(owners, base_items),
                 *self._list_released_skus(entries, base_items),
             ],
+            changed_skus=[*self._list_changed_skus(imported.items, histories)],
             has_description=any(map(has_description, imported.items)),
             changes=memoryview(msgspec.msgpack.encode(changes)),
             histories=memoryview(msgspec.msgpack.encode([*differences.histories.values()])),

@@ -34,7 +34,8 @@ from splitrank.catalog.source import (
     find_skus,
     select_entries,
 )
-from splitrank.catalog.stored_items import StoredItems
+from splitrank.catalog.source_versions import restore_base
+from splitrank.catalog.stored_items import MAX_OWNER_COUNT, StoredItems
 
 
 class LaterChanges(NamedTuple):
@@ -52,6 +53,11 @@ class Replay(NamedTuple):
     current: dict[str, SourceEntry]  # Their stored entries.
     items: dict[str, CatalogItem | None]  # The final state of each item that a later change concerns.
     histories: dict[str, HistoryEntry]  # All that the import changes.
+
+
+class _Dispute(NamedTuple):
+    owner_ids: Collection[str]  # The products that have a SKU in the file or in the catalog.
+    file_ids: Sequence[str]  # Those that have it in the file.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -99,8 +105,11 @@ class PreparedImport:
         named_ids = self._select_item_ids(names, later)
         owner_ids = self._find_products(names - named_ids)
         product_ids = {name: each[0] for name, each in owner_ids.items() if len(each) == 1}
+        disputes = self._find_disputes(names - named_ids, owner_ids, later.stored)
         operations = defaultdict(list)
-        owners = SkuOwners(owner_ids)
+        owners = SkuOwners(
+            owner_ids | {name: each.file_ids for name, each in disputes.items() if each.file_ids}
+        )
         for journaled, unix_time, _ in later.journal:
             for operation in list_targets(journaled, named_ids, owners):
                 operations[operation.item_id].append(
@@ -108,8 +117,12 @@ class PreparedImport:
                 )
                 owners.record_operation(operation)
         skus = history_names & product_ids.keys()
-        shared_skus = self._find_shared_skus(history_names, later.stored)
-        versioned_ids = {*later.histories, *(product_ids[sku] for sku in skus)}.union(*shared_skus.values())
+        later.stored.load_names(disputes)
+        disputes = {
+            sku: each for sku, each in disputes.items() if later.stored.histories.get_history(sku).changes
+        }
+        versioned_ids = {*later.histories, *(product_ids[sku] for sku in skus)}
+        versioned_ids.update(*(each.owner_ids for each in disputes.values()))
         recalled_ids = find_skus(self._find_sku_owners(later.recalled_names), later.recalled_names)
         item_ids = sorted({*operations, *later.entries, *versioned_ids, *later.recalled_names, *recalled_ids})
         versioned_ids.update(self.base.find_histories(item_ids).entries, self.histories.keys() & item_ids)
@@ -129,25 +142,39 @@ class PreparedImport:
             replay.items[item_id] = item
         if versioned_ids:
             self._import_again(versioned_ids, skus, later, operations, rules, replay)
-        if shared_skus:
-            self._adopt_pending_changes(shared_skus, later.stored, rules, replay)
+        if disputes:
+            self._reassign_changes(disputes, later.stored, rules, replay)
         return replay
 
-    def _find_shared_skus(self, names: Collection[str], stored: StoredItems) -> dict[str, Collection[str]]:
-        """Return the products of each of `names` that has pending changes, and several products."""
-        stored.load_names(names)
-        skus = [
-            name
-            for name in names
-            if any(each.is_pending for each in stored.histories.get_history(name).changes)
-        ]
-        stored.load_owners(skus)
-        return {sku: owner_ids for sku in skus if len(owner_ids := stored.list_owner_ids(sku)) > 1}
+    def _find_disputes(
+        self, names: Collection[str], imported_ids: Mapping[str, Sequence[str]], stored: StoredItems
+    ) -> dict[str, _Dispute]:
+        """Return the SKUs that the file and the later changes give to several products.
 
-    def _adopt_pending_changes(
-        self, skus: Collection[str], stored: StoredItems, rules: ChangeRules, replay: Replay
+        `imported_ids` is from `table`, which lacks the unchanged items, and may have later changes already.
+        """
+        owner_ids = defaultdict(set, {name: {*imported_ids[name]} for name in names})
+        for sku, item_id in (each for part in self.parts for each in part.changed_skus):
+            owner_ids[sku].add(item_id)
+        stored.load_owners(owner_ids)
+        for name, item_ids in owner_ids.items():
+            item_ids.update(stored.list_owner_ids(normalize_sku(name)))
+        shared = {name: each for name, each in owner_ids.items() if 1 < len(each) <= MAX_OWNER_COUNT}
+        if not shared:
+            return {}
+        items = {each.item_id: each for each in self.source.find_items(set().union(*shared.values())).items}
+        disputes = {}
+        for name, item_ids in shared.items():
+            sku, candidates = normalize_sku(name), [items[each] for each in sorted(item_ids & items.keys())]
+            product = choose_product(sku, candidates)
+            products = [product] if product else [each for each in candidates if sku in each.skus]
+            disputes[name] = _Dispute(item_ids, [each.item_id for each in products])
+        return disputes
+
+    def _reassign_changes(
+        self, disputes: Mapping[str, _Dispute], stored: StoredItems, rules: ChangeRules, replay: Replay
     ) -> None:
-        """Apply the later changes of each of `skus` that the import leaves to one product."""
+        """Leave each later change of a disputed SKU to the product that has it at that version."""
         number, version = self.base.number, self.base.source_version
         entries = {item_id: SourceEntry(item_id, 0, item) for item_id, item in replay.items.items()}
         histories = dataclasses.replace(
@@ -156,8 +183,10 @@ class PreparedImport:
             min_version=max(stored.histories.min_version, self.base.min_source_version),
         )
         resolver = Resolver(StoredItems(entries, histories), rules, None)
-        for sku in sorted(skus):
-            resolver.adopt_pending_changes(sku, lambda each: follows_import(each, number, version))
+        for sku, dispute in sorted(disputes.items()):
+            resolver.reassign_changes(
+                sku, dispute.file_ids, lambda each: follows_import(each, number, version)
+            )
         replay.items.update(resolver.items)
         replay.histories.update(resolver.encode_histories())
 
@@ -191,9 +220,15 @@ class PreparedImport:
                 if journaled := operations.get(item_id):
                     history = histories.get_history(item_id)
                     _, changes = split_changes(current_item, history, base.number, base.source_version)
-                    if changes and item_id in differences.histories:
+                    if item_id in differences.histories:
                         history = Histories(differences.histories, histories.min_version).get_history(item_id)
                     item = merge_journal(item, journaled, changes, history, current_item, rules)
+                    # Otherwise the next late change would find `base` outdated, and end a later window too.
+                    if (
+                        history.recent_count
+                        and (rebased := restore_base(item, history, rules, is_used=True)) != history
+                    ):
+                        differences.histories[item_id] = encode_history(item_id, rebased)
                 replay.items[item_id] = item
                 replay.histories.update(differences.histories)
 

@@ -347,12 +347,14 @@ class Importer:
 
         async def append_entries(head: CatalogHead) -> CatalogHead:
             rules = await builder.load_rules(head, may_raise_format=True)
+            journal = await self._journal.read_entries(head)
+            needs_lookup = head.histories or any(each.operation.name for each in journal)
             changes = LaterChanges(
                 await builder.load_new_entries(base_head, head),
                 await builder.load_later_histories(base_head, Histories(), head),
                 rules.recalled_item_ids ^ base.rules.recalled_item_ids,
-                await self._journal.read_entries(head),
-                await load_lookup(builder, head) if head.histories else StoredItems({}),
+                journal,
+                await load_lookup(builder, head) if needs_lookup else StoredItems({}),
             )
             replay = await asyncio.to_thread(prepared.replay_changes, changes, rules)
             head = cancel_earlier_imports(head)

@@ -135,14 +135,25 @@ class Resolver:
                 outcome = outcome._replace(is_outdated=True)
         return Step(operation, old, outcome)
 
-    def adopt_pending_changes(self, sku: str, is_selected: Callable[[AcceptedChange], bool]) -> None:
-        """Apply the selected ones to the product of `sku`, if that is no longer shared."""
+    def reassign_changes(
+        self, sku: str, imported_ids: Sequence[str], is_later: Callable[[AcceptedChange], bool]
+    ) -> None:
+        """Correct the products that the later changes of `sku` reach, after an import gave it to those."""
         self._start_operation(sku)
-        if not self._get_item(sku) and (product := self._find_product(sku)):
-            changes = self._take_changes(
-                sku, product.item_id, lambda each: each.is_pending and is_selected(each)
-            )
-            self._adopt_into(product.item_id, changes)
+        if self._get_item(sku):
+            return
+        owner_ids = sorted(each.item_id for each in self._list_products(sku))
+        for item_id in sorted({*imported_ids}.difference(owner_ids)):
+            self._release_skus(item_id, [sku])
+        for item_id in owner_ids:
+            self._cancel_awaiting_changes(item_id, sku)
+        if product := self._find_product(sku):
+            is_imported = product.item_id in imported_ids
+
+            def is_adopted(change: AcceptedChange) -> bool:
+                return (change.is_pending or (is_imported and change.is_redirected)) and is_later(change)
+
+            self._adopt_into(product.item_id, self._take_changes(sku, product.item_id, is_adopted))
 
     def encode_histories(self) -> dict[str, HistoryEntry]:
         """Return those that the current change has changed."""
@@ -247,7 +258,8 @@ class Resolver:
             self._adopt_into(
                 product.item_id, self._take_changes(name, product.item_id, lambda each: each.is_pending)
             )
-        product = product or self._find_earlier_product(name, version)
+        if len(self._list_products(normalize_sku(name))) > 1:
+            product = self._find_earlier_product(name, version) or product
         history = self._get_history(name)
         former_ids = [item_id for release_version, item_id in history.releases if version < release_version]
         product_ids = dict.fromkeys([product.item_id, *former_ids] if product else former_ids)
@@ -398,4 +410,8 @@ class Resolver:
         if is_new and (product := self._find_product(sku)):
             self._cancel_awaiting_changes(product.item_id, sku)
             self._adopt_into(product.item_id, self._take_changes(sku, product.item_id, is_later))
+        elif is_new:  # Several products may have got it since.
+            for change in filter(is_later, history.changes):
+                if owner := self._find_earlier_product(sku, change.source_version):
+                    self._adopt_into(owner.item_id, self._take_changes(sku, owner.item_id, change.__eq__))
         self._adopt_into(former_id, self._take_changes(sku, former_id, is_earlier))

@@ -8,7 +8,7 @@ from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert
 from splitrank.catalog.products.skus import create_sku_patch
-from splitrank.catalog.source_versions import AcceptedChange, History, Operation
+from splitrank.catalog.source_versions import AcceptedChange, History, Operation, get_replacing_skus
 
 _MAX_RELEASE_COUNT = 4
 
@@ -73,7 +73,9 @@ def find_release_versions(history: History, skus: Collection[str]) -> dict[str, 
     versions: dict[str, int] = {}
     for change in history.changes:
         stated_skus = {*list_stated_skus(change.upsert)}
-        if not change.patch or change.patch.values.get("skus"):
+        if change.patch and change.patch.is_import:
+            stated_skus.update(*(row.values["skus"] for row in change.patch.variants))
+        if not change.patch or get_replacing_skus(change.patch):
             versions = dict.fromkeys(skus, 0 if change.is_unversioned else change.source_version) | versions
         for sku in stated_skus.intersection(versions):
             del versions[sku]

@@ -240,6 +240,12 @@ def _is_described(draft: CatalogItem, rules: ChangeRules) -> bool:
     return has_description(draft) or not rules.requires_description
 
 
+def get_replacing_skus(patch: ItemPatch) -> Sequence[str]:
+    """Return the `skus` of `patch` if they replace the product's. Those of an update's rows do not."""
+    is_partial = patch.variants and patch.variant_mode is not VariantMode.REMOVE
+    return () if is_partial else patch.values.get("skus") or ()
+
+
 def _find_first_awaiting(changes: Sequence[AcceptedChange], end_index: int, skus: set[str]) -> int:
     """Return the index of the first change that awaits one of `skus`, or `end_index` if none does.
 
@@ -251,7 +257,7 @@ def _find_first_awaiting(changes: Sequence[AcceptedChange], end_index: int, skus
             break
         if change.awaits_sku and change.named_sku in skus:
             first_index = index
-        elif stated_skus := patch.values.get("skus"):
+        elif stated_skus := get_replacing_skus(patch):
             skus = skus.intersection(stated_skus)
     return first_index
 

@@ -12,7 +12,7 @@ from splitrank.catalog.sku_index import find_owner_ids
 from splitrank.catalog.source import SourceEntry, SourceTable, find_entries
 from splitrank.catalog.view import CatalogView
 
-_MAX_OWNER_COUNT = 256  # Of one SKU. A placeholder such as "N/A" may have millions, and names none of them.
+MAX_OWNER_COUNT = 256  # Of one SKU. A placeholder such as "N/A" may have millions, and names none of them.
 
 
 class StoredItems:
@@ -66,7 +66,7 @@ class CatalogLookup(StoredItems):
 
     def load_owners(self, names: Iterable[str]) -> None:
         if skus := [*{*map(normalize_sku, names)} - self._owner_ids.keys()]:
-            owner_ids = find_owner_ids(self._view, skus, _MAX_OWNER_COUNT)
+            owner_ids = find_owner_ids(self._view, skus, MAX_OWNER_COUNT)
             self._owner_ids |= {sku: owner_ids.get(sku, ()) for sku in skus}
             self.load_names(item_id for each in owner_ids.values() for item_id in each)
 
