@@ -16,7 +16,7 @@ enum {
   CURLOPT_NOSIGNAL = 99, CURLOPT_WRITEDATA = 10001, CURLOPT_URL = 10002, CURLOPT_HTTPHEADER = 10023,
   CURLOPT_HEADERDATA = 10029, CURLOPT_XFERINFODATA = 10057, CURLOPT_COPYPOSTFIELDS = 10165,
   CURLOPT_PROTOCOLS_STR = 10318, CURLOPT_WRITEFUNCTION = 20011, CURLOPT_HEADERFUNCTION = 20079,
-  CURLOPT_XFERINFOFUNCTION = 20219, CURL_HTTP_VERSION_1_1 = 2,
+  CURLOPT_XFERINFOFUNCTION = 20219, CURLOPT_SUPPRESS_CONNECT_HEADERS = 265, CURL_HTTP_VERSION_1_1 = 2,
 };
 
 typedef size_t (*curl_write_callback)(char *bytes, size_t size, size_t count, void *context);
@@ -33,6 +33,7 @@ static inline int perform_request(void *handle, const char *url, void *headers, 
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers);
   curl_easy_setopt(handle, CURLOPT_FOLLOWLOCATION, follows_redirects);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_SUPPRESS_CONNECT_HEADERS, 1L);  // A proxy's status is not the response's.
   curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
   curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, on_header);
   curl_easy_setopt(handle, CURLOPT_HEADERDATA, context);
