@@ -105,6 +105,18 @@ def test_one_shed_connection_beside_a_silent_one_leaves_no_further_attempt(seed)
     assert not session.run_until(31)
 
 
+@given(SEEDS)
+def test_connect_timeout_of_the_platform_counts_as_silence(seed):
+    """Node and OkHttp give up after 10 s. A refusal extends the round of an earlier attempt that far."""
+    session = Session(seed, has_ticket=False)
+    silent_attempt, early_retry = session.poll_attempts(2)
+    session.clock.now += 0.1
+    session.refuse_attempt(early_retry, None)
+    session.run_until(10)
+    session.scheduler.record_failure(silent_attempt)
+    assert session.poll_next().start_time < 11
+
+
 @pytest.mark.parametrize("has_retry_url", [False, True])
 def test_few_waiting_syncs_probe_at_a_time(has_retry_url):
     """Probes of a large backlog had caused a second overload, which did not end."""

@@ -62,6 +62,7 @@ const (
 	maxBudgetWaitSeconds        = 240
 	maxBriefRefusalSeconds      = 2
 	minShedSeconds              = 0.9
+	maxShedSeconds              = 9
 	graceSeconds                = 9
 	retryURLTimeoutSeconds      = 1.5
 	minIntervalFraction         = 0.25
@@ -487,7 +488,9 @@ func (s *scheduler) recordEvidence(each *schedule, a *attempt, retryAfterSeconds
 	budget := &each.budget
 	switch {
 	case retryAfterSeconds == retryAtOnce && a.startTime <= s.now-minShedSeconds && !a.hasPart && a.route != datagramRoute:
-		budget.wasShed, budget.attemptCount = true, 0
+		if a.startTime > s.now-maxShedSeconds {
+			budget.wasShed, budget.attemptCount = true, 0
+		}
 	case retryAfterSeconds == retryAtOnce:
 		budget.attemptCount = refilledBudgetCount
 	case retryAfterSeconds > maxBriefRefusalSeconds:

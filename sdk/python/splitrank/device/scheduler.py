@@ -41,9 +41,9 @@ has the measurements. Evidence changes the budget:
 
 - A response, a datagram's socket error, or a connection that fails within 0.9 s shows an ordinary fault. The
   budget becomes eight attempts. After a `retry_after_ms` above 2 s it is one.
-- A connection that fails later was shed by a gateway, which spends the budget. The upper bound is then 240 s
-  at once, but 90 s for a second wait after the retry URL, which may be blocked. A device without a slate
-  loses its shorter backoff of at most 4 s after five rounds.
+- A connection that fails after 0.9 to 9 s was shed by a gateway, which spends the budget. The upper bound is
+  then 240 s at once, but 90 s for a second wait after the retry URL, which may be blocked. A device without a
+  slate loses its shorter backoff of at most 4 s after five rounds.
 
 A sync that was deferred or shed skips the third gateway once, because the app's URL may lead to one node. In
 mid-session, a sync of `kind` 1 is deferred by at most 5 s, because a later round has a higher one.
@@ -124,6 +124,7 @@ _STALL_TIMEOUT_SECONDS = 10.0
 _GRACE_SECONDS = 9.0  # A gateway holds a sync for up to 5 s while it renews its lease, and may also stall.
 _MAX_BRIEF_REFUSAL_SECONDS = 2.0
 _MIN_SHED_SECONDS = 0.9  # A gateway holds a connection for 1 s before it sheds it.
+_MAX_SHED_SECONDS = 9.0  # A later failure is the platform's connect timeout, which only shows silence.
 _ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batching and replication.
 _MAX_LIST_AGE_SECONDS = 90.0  # Exceeds the default interval between two syncs.
 _FULL_BATCH_SECONDS = 0.2  # An acknowledgment's delay in a burst, whose uploads must not be sent twice.
@@ -628,10 +629,10 @@ class Scheduler:
         budget, backoff_offset = schedule.budget, schedule.failure_count + _RESTARTED_ROUND_COUNT
         if retry_after_seconds is None:
             is_slow = attempt.start_time <= self._get_time_after(-_MIN_SHED_SECONDS)
-            if is_slow and not attempt.has_part and attempt.route is not Route.DATAGRAM:
-                budget.was_shed, budget.attempt_count = True, 0
-            else:
+            if not is_slow or attempt.has_part or attempt.route is Route.DATAGRAM:
                 budget.attempt_count = _REFILLED_BUDGET_COUNT
+            elif attempt.start_time > self._get_time_after(-_MAX_SHED_SECONDS):
+                budget.was_shed, budget.attempt_count = True, 0
         elif retry_after_seconds > _MAX_BRIEF_REFUSAL_SECONDS:
             budget.was_deferred, budget.attempt_count = True, 1
         elif (

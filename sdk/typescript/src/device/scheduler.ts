@@ -47,6 +47,7 @@ const FIRST_BUDGET_WAIT_SECONDS = 90;
 const MAX_BUDGET_WAIT_SECONDS = 240;
 const MAX_BRIEF_REFUSAL_SECONDS = 2;
 const MIN_SHED_SECONDS = 0.9; // A gateway holds a connection for 1 s before it sheds it.
+const MAX_SHED_SECONDS = 9; // A later failure is the platform's connect timeout, which only shows silence.
 const ACKNOWLEDGMENT_SECONDS = 1; // How much longer an upload may take, for batching and replication.
 const FULL_BATCH_SECONDS = 0.2; // An acknowledgment's delay in a burst, whose uploads must not be sent twice.
 const MAX_SCROLLING_DEFERRAL_SECONDS = 5;
@@ -560,9 +561,10 @@ export class Scheduler {
   private recordEvidence(schedule: Schedule, attempt: Attempt, retryAfterSeconds?: number): void {
     if (retryAfterSeconds === undefined) {
       const isSlow = attempt.startTime <= this.getTimeAfter(-MIN_SHED_SECONDS);
-      if (isSlow && !attempt.hasPart && attempt.route !== "datagram")
+      if (!isSlow || attempt.hasPart || attempt.route === "datagram")
+        schedule.budgetCount = REFILLED_BUDGET_COUNT;
+      else if (attempt.startTime > this.getTimeAfter(-MAX_SHED_SECONDS))
         [schedule.wasShed, schedule.budgetCount] = [true, 0];
-      else schedule.budgetCount = REFILLED_BUDGET_COUNT;
     } else if (retryAfterSeconds > MAX_BRIEF_REFUSAL_SECONDS)
       [schedule.wasDeferred, schedule.budgetCount] = [true, 1];
     else if (
