@@ -100,19 +100,28 @@ function listMembers(moduleName) {
   );
 }
 
+/** Return the fields of a message that no other file has as a string or gives a type. Only their numbers are sent. */
+function listFieldNames(messageName) {
+  const module = sources[inputs.indexOf("src/protocol/messages.ts") - 1];
+  const [fields] = module.match(RegExp(`defineMessage\\("${messageName}".*?^}`, "ms"));
+  const [otherText, platformNames] = [
+    sources.filter((each) => each !== module).join(""),
+    listPlatformNames(),
+  ];
+  return listNames(fields, /^  ([a-z]+[A-Z]\w+): /gm).filter(
+    (name) =>
+      !platformNames.includes(name) &&
+      !RegExp(`"${name}"|\\b${name}\\??: (?:number|string|boolean|[A-Z][a-z])`).test(otherText),
+  );
+}
+
 // tests/device/test_typescript_browser.py observes these.
-const KEPT_NAMES = [
-  "queueUpload",
-  "isBlocked",
-  "saveEdit",
-  "saveHistory",
-  "isTokenOutdated",
-  "hasLock",
-  "runTransaction",
-];
-const mangledNames = [...listInternalMembers(), ...["scheduler", "networks"].flatMap(listMembers)].filter(
-  (name) => !KEPT_NAMES.includes(name),
-);
+const KEPT_NAMES = ["queueUpload", "isBlocked", "saveEdit", "saveHistory", "isTokenOutdated", "hasLock"];
+const mangledNames = [
+  ...listInternalMembers(),
+  ...["scheduler", "networks"].flatMap(listMembers),
+  ...["SyncRequest", "SyncResponse", "FeedRules", "Offers"].flatMap(listFieldNames),
+].filter((name) => !KEPT_NAMES.includes(name));
 
 await build({
   input: "src/index.ts",

@@ -12,6 +12,7 @@ from fixtures.seeds import get_seed_count
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.personal_slates import Candidate
 from splitrank.catalog.item import Offer
+from splitrank.catalog.patches import ItemPatch
 from splitrank.device.personal_slate import PERSONAL_SLATE_KEY
 from splitrank.protocol.messages import SYNC_PATH
 from splitrank.protocol.personal_slates import format_personal_slate
@@ -154,6 +155,19 @@ def test_renewal_is_due_for_each_session_and_each_withdrawal_and_has_only_the_ch
     assert len(renew_slate(phone)) < 150
     renew_slate(phone, [])
     assert phone.device.get_personal_slate_status()[1:] == (0, False)
+
+
+def test_personal_tile_stays_without_its_price_after_a_sale_that_no_list_holds():
+    phone = open_phone(create_items(9000))
+    renew_slate(phone)
+    sold_out_tile, tile = map(list_personal_tiles(phone).get, ITEM_IDS[:2])
+    phone.catalog.apply_changes([ItemPatch(ITEM_IDS[0], {"available": False})])
+    phone.catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.01"}) for index in range(9000)])
+    phone.sync_again()
+    assert phone.device.refresh_tile(sold_out_tile) is None
+    assert phone.device.refresh_tile(tile).price == ""
+    renew_slate(phone)
+    assert phone.device.refresh_tile(tile).price == "1.01"
 
 
 def test_sale_begins_offline():

@@ -8,6 +8,7 @@ import pytest
 
 from fixtures.catalog import create_items
 from fixtures.catalog_phone import CatalogPhone
+from fixtures.scripted_gateway import START_TIME
 from fixtures.seeds import list_seeds
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.withdrawals import create_empty_withdrawals
@@ -25,9 +26,9 @@ from splitrank.protocol.wire import encode_message
 PAGE_IDS = [f"item-{index}" for index in range(5000, 5008)]
 
 
-def open_product_page():
+def open_product_page(item_count=6000):
     """Return a phone, and the tiles of PAGE_IDS, which are outside its library."""
-    catalog = LocalCatalog(create_items(6000), related_items={"item-1": PAGE_IDS}, slot_count=1024)
+    catalog = LocalCatalog(create_items(item_count), related_items={"item-1": PAGE_IDS}, slot_count=1024)
     phone = CatalogPhone(catalog)
     phone.open_feed()
     phone.device.set_related_items(msgspec.to_builtins(describe_related_items(catalog.view, "item-1")))
@@ -61,6 +62,43 @@ def test_only_tiles_whose_offers_changed_are_removed(seed):
         phone.sync_again()
         kept_ids = {tile.item_id for tile in tiles if phone.device.refresh_tile(tile)}
         assert kept_ids == {tile.item_id for tile in tiles} - changed_ids
+
+
+def start_sale(catalog, price, item_count=9000):
+    catalog.apply_changes(
+        [ItemPatch(f"item-{1100 + index}", {"price": price}) for index in range(item_count)]
+    )
+
+
+@pytest.mark.parametrize("sold_out_count", [0, 1, 300])
+def test_available_tiles_stay_without_prices_after_a_sale_that_no_list_holds(sold_out_count):
+    phone, tiles = open_product_page(10_200)
+    catalog, expected_ids = phone.catalog, [tile.item_id for tile in tiles]
+    for price in ("1.01", None, "2.01"):
+        if sold_out_count:
+            item_ids = [expected_ids.pop(), *(f"item-{2000 + each}" for each in range(sold_out_count - 1))]
+            catalog.apply_changes([ItemPatch(each, {"available": False}) for each in item_ids])
+        if price:
+            start_sale(catalog, price)
+            catalog.view = CatalogView([compact_catalog(catalog)])
+        phone.sync_again()
+        tiles = list(filter(None, map(phone.device.refresh_tile, tiles)))
+        assert [tile.item_id for tile in tiles] == expected_ids
+        assert not any(tile.price or tile.regular_price or tile.sale_price for tile in tiles)
+    phone.restart()
+    assert all(map(phone.device.refresh_tile, tiles))
+
+
+def test_sale_keeps_no_tile_that_was_removed_or_expires_soon():
+    phone, tiles = open_product_page(10_200)
+    phone.catalog.apply_changes([], [tiles[0].item_id])
+    phone.catalog.apply_changes([ItemPatch(tiles[1].item_id, {"expiration_date": START_TIME + 1000})])
+    start_sale(phone.catalog, "1.01", 3800)
+    phone.catalog.apply_changes(
+        [ItemPatch(f"item-{each}", {"price": "1.01"}) for each in range(5100, 10_200)]
+    )
+    phone.sync_again()
+    assert [bool(phone.device.refresh_tile(tile)) for tile in tiles[:4]] == [False, False, True, True]
 
 
 def test_device_without_a_recent_sync_gets_no_earlier_withdrawals():

@@ -35,12 +35,12 @@ def test_unknown_name_with_the_code_of_one_of_300_long_skus_hides_nothing():
     assert list_next_ids(phone) == ["item-0", "item-1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response lists at most 8,256 changed items")
-def test_unchanged_tile_outside_the_library_survives_9000_price_changes():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response lists at most 8,256 items")
+def test_unchanged_tile_outside_the_library_survives_9000_stock_changes():
     catalog = LocalCatalog(create_items(11_000), related_items={"item-1": ["item-10999"]}, slot_count=1024)
     phone = open_phone(catalog)
     phone.device.set_related_items(msgspec.to_builtins(describe_related_items(catalog.view, "item-1")))
     (tile,) = phone.device.get_next_tiles(1)
-    catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.01"}) for index in range(1100, 10_100)])
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"available": False}) for index in range(1100, 10_100)])
     phone.sync_again()
     assert phone.device.refresh_tile(tile)

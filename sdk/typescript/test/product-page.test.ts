@@ -93,6 +93,43 @@ test("a tile outside the library stays while thousands of other offers change", 
   expect(await sync(4, new Uint8Array())).toEqual([]); // The list did not fit.
 });
 
+test("an available tile stays without its price after a sale that no list holds", async () => {
+  await phone.listOrder();
+  phone.device.setRelatedItems(
+    [1, 2, 3].map((each) => ({
+      ...LAMP,
+      item_id: `lamp-${each}`,
+      item_number: 900_000 + each,
+      catalog_revision: 1,
+    })),
+  );
+  const tiles = phone.device.getNextTiles(3);
+  const sync = async (
+    catalogRevision: number,
+    withdrawalStartRevision: number,
+    stockLag: number,
+    index: number,
+  ) => {
+    const withdrawnItemNumbers = new Uint8Array(Uint32Array.of(900_000 + index).buffer);
+    phone.slate = createSlate({ catalogRevision, withdrawalStartRevision, stockLag, withdrawnItemNumbers });
+    phone.device.requestSync();
+    await runFor(5);
+    return listTiles();
+  };
+  const listTiles = () =>
+    tiles
+      .flatMap((tile) => phone.device.refreshTile(tile) ?? [])
+      .map((tile) => [tile.itemId, tile.price + tile.regularPrice + tile.salePrice]);
+  expect(await sync(5, 5, 4, 1)).toEqual([
+    ["lamp-2", ""],
+    ["lamp-3", ""],
+  ]);
+  expect(await sync(6, 5, 0, 2)).toEqual([["lamp-3", ""]]);
+  await phone.restart();
+  expect(listTiles()).toEqual([["lamp-3", ""]]);
+  expect(await sync(9, 9, 2, 0)).toEqual([]); // The list omits revision 7.
+});
+
 test("a view's category and brand are normalized like the catalog's", () => {
   phone.device.recordView("lamp 1", { category: "Home > Desk lamps", brand: "Acme Light" });
   phone.device.recordView("lamp\x7f1", { category: "Home>Desk  lamps>", brand: "Acme\u00a0Light" });

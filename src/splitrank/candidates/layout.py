@@ -29,6 +29,8 @@ class Fragment(IntEnum):
     CHANGED_VECTORS = auto()  # The starting revision: a frame.
     DETAIL_LOG = auto()  # The block count: DETAIL_LOG.
     EARLIER_WITHDRAWALS = auto()  # The first index in the withdrawals, whether all follow: those fields.
+    STOCK_REVISIONS = auto()  # The integers of `revisions`, in the withdrawals without prices.
+    STOCK_CHANGES = auto()  # The first index in those: the fields that replace the earlier withdrawals.
     SLATE_REVISION = auto()  # The block count: one integer.
     SLATE_POSITION = auto()  # The block count: the two integers of a position in the details.
     SUPPLEMENT = auto()  # The held block count, the page's index, the slot count: a group.

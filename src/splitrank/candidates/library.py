@@ -155,6 +155,10 @@ class RegionLibrary:
                 content = _deflate_frames(self.encoder.encode_slot_vectors(slots).content)
             case Fragment.EARLIER_WITHDRAWALS:
                 content = current.withdrawals.encode_earlier_fields(argument, includes_latest=bool(second))
+            case Fragment.STOCK_REVISIONS:
+                content = current.update_stock_list().revisions
+            case Fragment.STOCK_CHANGES:
+                content = current.withdrawals.encode_stock_fields(current.update_stock_list(), argument)
             case Fragment.SLATE_REVISION:
                 content = np.array([self._find_slate_revision(argument)], np.int64)
             case Fragment.SLATE_POSITION:

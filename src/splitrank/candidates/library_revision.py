@@ -65,6 +65,11 @@ class LibraryRevision:
         self.withdrawals: WithdrawalList = (
             previous.withdrawals if previous else create_empty_withdrawals(encoder.region, encoder.revision)
         ).follow_view(encoder.view)
+        self._stock_list: WithdrawalList = (
+            previous._stock_list
+            if previous
+            else create_empty_withdrawals(encoder.region, encoder.revision, includes_prices=False)
+        )
         self.is_available: MaskArray = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
         self.price_codes: NDArray[np.int64] = np.zeros(len(plan.item_numbers), np.int64)
         offer_slots = self._follow_offers(previous, caches.price_codes)
@@ -115,6 +120,11 @@ class LibraryRevision:
             whole_item_changes=step.slot_revisions[Change.WHOLE_ITEM],
             price_codes=self.price_codes,
         )
+
+    def update_stock_list(self) -> WithdrawalList:
+        """Return the withdrawals without prices. They follow the catalog only once a sync needs them."""
+        self._stock_list = self._stock_list.follow_view(self.step.encoder.view)
+        return self._stock_list
 
     def copy_caches(self) -> RevisionCaches:
         """Return them for another thread. A log's start approaches the oldest revision that devices had."""

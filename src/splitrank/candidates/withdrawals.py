@@ -19,12 +19,19 @@ from splitrank.compilation.integers import bisect_right, get_integer
 from splitrank.compilation.memory import INT64, SPAN, UINT32, Fields, Record, define_record, view_array
 from splitrank.environment import get_unix_time
 from splitrank.protocol.integers import encode_rice_list
-from splitrank.protocol.messages import MAX_EARLIER_WITHDRAWAL_COUNT, MAX_WITHDRAWAL_COUNT, SyncResponse
+from splitrank.protocol.messages import (
+    FAILOVER_LEVEL,
+    MAX_EARLIER_WITHDRAWAL_COUNT,
+    MAX_WITHDRAWAL_COUNT,
+    SyncResponse,
+)
 from splitrank.protocol.tables import compute_slot_gaps
 from splitrank.protocol.wire import encode_fields
 
 ITEM_NUMBER_SIZE = 4
 _RICE_LIST_LEVEL = 2  # From this `protocol_level` on, a device reads `earlier_withdrawals`.
+_STOCK_LAG_LEVEL = FAILOVER_LEVEL  # From this one on, it reads `stock_lag`.
+_MAX_STOCK_ROW_COUNT = 65_536  # Of one table, for a list without prices. A sync waits while they are read.
 _NEAR_END_SECONDS = 86_400  # Feeds move later dates every night, which must not withdraw every tile.
 _MINUTE_MODULUS = 2**16 - 1
 _MAX_RECENT_MINUTES = 6  # A device that has not synced for longer has only expired tiles.
@@ -40,7 +47,10 @@ _MIN_RICE_COUNT = 4  # A shorter list would save nothing.
 
 
 class WithdrawalList:
-    """Every item that was repriced, got a near end or became unavailable after a start revision."""
+    """Every item that was repriced, got a near end or became unavailable after a start revision.
+
+    Without `includes_prices`, it omits the repriced items, and so outlasts a shop-wide sale.
+    """
 
     def __init__(
         self,
@@ -48,9 +58,12 @@ class WithdrawalList:
         followed_revision: int,
         revisions: NDArray[np.int64],
         item_numbers: NDArray[np.uint32],
+        *,
+        includes_prices: bool,
     ) -> None:
         """`revisions` are ascending: the start revision, and then that of each of `item_numbers`."""
         self._region, self._followed_revision = region, followed_revision
+        self._includes_prices = includes_prices
         self._revisions, self._item_numbers = revisions, item_numbers
         latest_start_revision = revisions[max(len(item_numbers) - MAX_WITHDRAWAL_COUNT, 0)]
         self._latest_index = int(revisions.searchsorted(latest_start_revision, "right")) - 1
@@ -62,10 +75,14 @@ class WithdrawalList:
             latest_order=self._latest_index + np.argsort(item_numbers[self._latest_index :]),
         )
 
+    @property
+    def revisions(self) -> NDArray[np.int64]:
+        return self._revisions
+
     def follow_view(self, view: CatalogView) -> "WithdrawalList":
         """Return the list as of `view`."""
         region, since_revision = self._region, self._followed_revision
-        prefixes = (AVAILABILITIES, PRICES)
+        prefixes = (AVAILABILITIES, PRICES) if self._includes_prices else (AVAILABILITIES,)
         chains = [view.get_chain(prefix + suffix) for prefix in prefixes for suffix in ("", region)]
         if (last_revision := max(chain.max_revision for chain in chains)) <= since_revision:
             return self
@@ -76,21 +93,20 @@ class WithdrawalList:
             start_revision = max(start_revision, oldest_revision)
         if view.dropped_removal_revision > since_revision:
             start_revision = max(start_revision, view.dropped_removal_revision)
-        start_revision = (
-            _skip_old_prices(
-                chains[3] if chains[3].tables else chains[2], max(since_revision, start_revision)
-            )
-            or start_revision
-        )
+        skipped_chains, max_row_count = chains, _MAX_STOCK_ROW_COUNT
+        if self._includes_prices:
+            skipped_chains = [chains[3] if chains[3].tables else chains[2]]
+            max_row_count = MAX_EARLIER_WITHDRAWAL_COUNT
+        for chain in skipped_chains:
+            skipped_revision = _skip_old_rows(chain, max(since_revision, start_revision), max_row_count)
+            start_revision = skipped_revision or start_revision
         changed_numbers = [
             view.list_changed_items(each, region, max(since_revision, start_revision)) for each in prefixes
         ]
         numbers = np.unique(np.concatenate(changed_numbers), return_counts=True)[0]  # Sorting beats hashing.
         row_revisions = [chain.get_rows(numbers, REVISION_DTYPE)["revision"] for chain in chains]
         is_unavailable = view.get_availabilities(region, numbers) != Availability.AVAILABLE
-        revisions = np.maximum(
-            np.maximum(*row_revisions[:2]) * is_unavailable, np.maximum(*row_revisions[2:])
-        )
+        revisions = np.maximum.reduce([np.maximum(*row_revisions[:2]) * is_unavailable, *row_revisions[2:]])
         if (ends := read_offer_ends(view, region, numbers)) is not None:
             # An earlier tile lacks this date, and in an outage no later revision would report the expiration.
             is_near = (ends > 0) & (ends < get_unix_time() + _NEAR_END_SECONDS)
@@ -102,31 +118,46 @@ class WithdrawalList:
         start_revision = int(revisions[order[:-MAX_EARLIER_WITHDRAWAL_COUNT]].max(initial=start_revision))
         order = order[revisions[order] > start_revision]
         revisions = np.append(start_revision, revisions[order])
-        return WithdrawalList(region, last_revision, revisions, numbers[order].astype("<u4"))
+        return WithdrawalList(
+            region,
+            last_revision,
+            revisions,
+            numbers[order].astype("<u4"),
+            includes_prices=self._includes_prices,
+        )
 
     def encode_earlier_fields(self, index: int, *, includes_latest: bool) -> bytes:
         """Return the fields for the items from `index` on. The latest may have a field of their own."""
         numbers = np.sort(self._item_numbers[index : None if includes_latest else self._latest_index])
         return _encode_earlier_fields(numbers.tobytes(), int(self._revisions[index]))
 
+    def encode_stock_fields(self, stock_list: "WithdrawalList", index: int) -> bytes:
+        """Return the fields that add the items of `stock_list` from `index` on to this list's latest."""
+        start_revision = int(self._revisions[self._latest_index])
+        numbers = np.sort(stock_list._item_numbers[index:])
+        lag_field = encode_fields(SyncResponse, stock_lag=start_revision - int(stock_list._revisions[index]))
+        return _encode_earlier_fields(numbers.tobytes(), start_revision) + lag_field
 
-def create_empty_withdrawals(region: str, revision: int) -> WithdrawalList:
+
+def create_empty_withdrawals(region: str, revision: int, *, includes_prices: bool = True) -> WithdrawalList:
     """Return a list that starts with the epoch of `revision`.
 
     A personal slate or a product page may be of a revision that was lost before this epoch, although its
     device has never synced to one. No list could name the offers of that revision.
     """
     start_revision = revision >> EPOCH_SHIFT << EPOCH_SHIFT
-    return WithdrawalList(region, 0, np.array([start_revision], np.int64), np.zeros(0, "<u4"))
+    return WithdrawalList(
+        region, 0, np.array([start_revision], np.int64), np.zeros(0, "<u4"), includes_prices=includes_prices
+    )
 
 
-def _skip_old_prices(chain: TableChain, since_revision: int) -> int:
-    """Return a later revision that more items follow than a list holds, or 0. It saves reading those."""
+def _skip_old_rows(chain: TableChain, since_revision: int, max_row_count: int) -> int:
+    """Return a later revision that over `max_row_count` rows follow, or 0. It saves reading those."""
     for table in reversed(chain.tables):
-        if table.max_revision > since_revision and len(table.keys) > MAX_EARLIER_WITHDRAWAL_COUNT:
+        if table.max_revision > since_revision and len(table.keys) > max_row_count:
             revisions = table.columns["revision"][table.columns["revision"] > since_revision]
-            if len(revisions) > MAX_EARLIER_WITHDRAWAL_COUNT:
-                return int(np.sort(revisions, kind="stable")[-MAX_EARLIER_WITHDRAWAL_COUNT - 1])
+            if len(revisions) > max_row_count:
+                return int(np.sort(revisions, kind="stable")[-max_row_count - 1])
     return 0
 
 
@@ -166,19 +197,38 @@ def _write_latest_as_rice_list(writer: Fields, record: Fields, start_index: int)
 
 
 @kernel
+def _write_stock_changes(work: Workspace, library: Library, request: Request, max_bytes: int) -> bool:
+    """Write the unavailable items in place of the earlier ones, and return whether they all fit."""
+    if request.protocol_level < _STOCK_LAG_LEVEL:
+        return False
+    revisions = require_fragment(work.miss, library.fragments, Fragment.STOCK_REVISIONS, 0, 0, 0)
+    index = bisect_right(revisions, request.catalog_revision) - 1
+    if index < 0:
+        return False
+    fields = require_fragment(work.miss, library.fragments, Fragment.STOCK_CHANGES, index, 0, 0)
+    if fields.length > max_bytes:
+        return False
+    write_bytes(work.output, fields)
+    return True
+
+
+@kernel
 def write_withdrawals(work: Workspace, library: Library, request: Request, max_earlier_bytes: int) -> None:
     """A current SDK gets all items in `earlier_withdrawals`, which takes half the bytes for each."""
     record, writer = view_array(library.withdrawals, _WITHDRAWALS)[0], work.output
     index = bisect_right(record.revisions, request.catalog_revision) - 1
     reads_rice_list = int(request.protocol_level >= _RICE_LIST_LEVEL)
-    if 0 <= index < record.latest_index and max_earlier_bytes > 0:
-        fields = require_fragment(
-            work.miss, library.fragments, Fragment.EARLIER_WITHDRAWALS, index, reads_rice_list, 0
-        )
-        if fields.length <= max_earlier_bytes:
-            write_bytes(writer, fields)
-            if reads_rice_list:
-                return
+    if index < record.latest_index and max_earlier_bytes > 0:
+        if index >= 0:
+            fields = require_fragment(
+                work.miss, library.fragments, Fragment.EARLIER_WITHDRAWALS, index, reads_rice_list, 0
+            )
+            if fields.length <= max_earlier_bytes:
+                write_bytes(writer, fields)
+                if reads_rice_list:
+                    return
+        if _write_stock_changes(work, library, request, max_earlier_bytes):
+            reads_rice_list = 0  # The latest items take their own field.
     index = max(index, record.latest_index)
     start, end = ITEM_NUMBER_SIZE * index, record.item_numbers.length
     if reads_rice_list and end - start >= ITEM_NUMBER_SIZE * _MIN_RICE_COUNT:

@@ -36,7 +36,7 @@ from splitrank.device.product_page import ProductPage, can_show_absent_item, cre
 from splitrank.device.products import Product, ProductFinder, Source, hash_name, read_product
 from splitrank.device.surface_filter import match_term_rows
 from splitrank.device.terms import format_category_term
-from splitrank.device.tiles import Tile, create_price_fields, read_catalog_fields
+from splitrank.device.tiles import Tile, create_price_fields, read_catalog_fields, remove_prices
 from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import FloatArray, IndexArray, MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
@@ -309,7 +309,12 @@ class Feed:
             sku_list = tile.sku_list if row is None else candidates.get_display(row).sku_list
             if may_have_sku(sku_list, (each.sku_code for each in excluded if each.sku_code)):
                 return None
-            if row is None:
+            withdrawals = candidates.cache.withdrawals
+            has_gap = tile.catalog_revision < withdrawals.start_revision
+            # A gap in the withdrawals withholds the rows of a personal slate.
+            if row is None or (
+                has_gap and row >= candidates.cache.library.slot_count and not candidates.is_in_stock[row]
+            ):
                 state, now = candidates.cache.state, self._clock.get_unix_time()
                 if tile.library_id != state.library_id:
                     return None
@@ -322,11 +327,10 @@ class Feed:
                     return tile if server_time < (tile.price_change_time or math.inf) else None
                 age_seconds = max(state.price_time - tile.price_time, abs(now - tile.price_time))
                 has_new_price = (tile.price_change_time or math.inf) <= server_time
-                is_withdrawn = candidates.cache.withdrawals.may_be_withdrawn(
-                    tile.item_number, tile.catalog_revision
-                )
-                is_expired = has_new_price or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS
-                return None if is_expired else tile
+                is_withdrawn = withdrawals.may_be_unavailable(tile.item_number, tile.catalog_revision)
+                if has_new_price or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS:
+                    return None
+                return remove_prices(tile) if has_gap else tile
             if not candidates.is_in_stock[row] or candidates.get_offer_end(row) <= self.get_server_time():
                 return None
             return replace(

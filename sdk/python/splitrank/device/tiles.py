@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -51,6 +51,10 @@ class Tile:
     @property
     def item_number(self) -> int:
         return int(self.item["item_number"])
+
+
+def remove_prices(tile: Tile) -> Tile:
+    return replace(tile, price="", regular_price="", sale_price="", sale_end_time=None)
 
 
 def read_catalog_fields(candidates: CandidateSet, row: int, unix_time: float) -> dict[str, Any]:

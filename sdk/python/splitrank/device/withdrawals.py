@@ -25,12 +25,20 @@ class Withdrawals(Message, frozen=True):
     # By item number, the revision of the last response that listed it. The oldest is first.
     revisions: dict[UInt32, UInt53] = {}  # noqa: RUF012
     response_times: dict[UInt53, UInt53] = {}  # noqa: RUF012  # By revision: the recent `unix_time` values.
+    stock_lag: UInt53 = 0  # By this much, the list of unavailable items precedes `start_revision`.
+
+    @property
+    def stock_start_revision(self) -> int:
+        return self.start_revision - self.stock_lag
 
     def add_response(self, response: SyncResponse, previous_revision: int) -> "Withdrawals":
         """Return the list after `response`, which follows the catalog revision `previous_revision`."""
         start_revision = response.withdrawal_start_revision
         if response.earlier_withdrawals:
             start_revision = response.earlier_withdrawal_start_revision
+        stock_revision = max(start_revision - response.stock_lag, 0)
+        if stock_revision <= previous_revision:
+            stock_revision = min(stock_revision, self.stock_start_revision)
         if start_revision <= previous_revision:
             start_revision = min(start_revision, self.start_revision)
         revisions = self.revisions.copy()
@@ -46,8 +54,13 @@ class Withdrawals(Message, frozen=True):
         for item_number in list(revisions)[:-_MIN_ITEM_COUNT]:
             if len(revisions) <= _MAX_ITEM_COUNT and revisions[item_number] in response_times:
                 break
-            start_revision = max(start_revision, revisions.pop(item_number))
-        return Withdrawals(start_revision, revisions, response_times)
+            stock_revision = max(stock_revision, revisions.pop(item_number))
+        start_revision = max(start_revision, stock_revision)
+        return Withdrawals(start_revision, revisions, response_times, start_revision - stock_revision)
+
+    def may_be_unavailable(self, item_number: int, revision: int) -> bool:
+        """Like `may_be_withdrawn`, but it ignores a gap that has only changes of prices."""
+        return revision < max(self.stock_start_revision, self.revisions.get(item_number, 0))
 
     def may_be_withdrawn(self, item_number: int, revision: int) -> bool:
         """Return whether an item's offer at `revision` may no longer apply."""

@@ -17,15 +17,20 @@ import type { Records } from "./storage.js";
 const [MIN_ITEM_COUNT, MAX_ITEM_COUNT] = [1024, 16_384];
 const RETENTION_SECONDS = 360; // Of the items beyond MIN_ITEM_COUNT. Any older tile has expired.
 
-const WithdrawalsRecord = defineRecord({
-  libraryId: bytes,
-  startRevision: uint53,
-  endRevision: uint53,
-  entries: defineList(defineList(uint53)),
-});
+const WithdrawalsRecord = defineRecord(
+  {
+    libraryId: bytes,
+    startRevision: uint53,
+    endRevision: uint53,
+    entries: defineList(defineList(uint53)),
+    stockLag: uint53,
+  },
+  [0],
+);
 
 export class Withdrawals {
-  startRevision = 0; // An item that became unavailable at or before it may be missing.
+  startRevision = 0; // An item that changed at or before it may be missing.
+  stockLag = 0; // By this much, the list of unavailable items precedes `startRevision`.
   private endRevision = 0;
   private libraryId: Uint8Array = NO_BYTES;
   // By item number, the revision and `unixTime` of the last response that listed it. The oldest is first.
@@ -33,12 +38,13 @@ export class Withdrawals {
 
   /** An install stores the list from before its response, which the cursor's record holds. */
   encodeRecords(): Records {
-    const { libraryId, startRevision, endRevision } = this;
+    const { libraryId, startRevision, endRevision, stockLag } = this;
     return {
       withdrawals: encodeFrame(WithdrawalsRecord, {
         libraryId,
         startRevision,
         endRevision,
+        stockLag,
         entries: Array.from(this.listings, ([itemNumber, listing]) => [itemNumber, ...listing]),
       }),
     };
@@ -57,7 +63,10 @@ export class Withdrawals {
     const { earlierWithdrawals, unixTime } = cursor;
     let startRevision =
       earlierWithdrawals.length > 0 ? cursor.earlierWithdrawalStartRevision : cursor.withdrawalStartRevision;
-    if (this.libraryId.length > 0 && !isSameLibrary) startRevision = catalogRevision;
+    let stockRevision = Math.max(startRevision - cursor.stockLag, 0);
+    if (isSameLibrary && stockRevision <= this.endRevision)
+      stockRevision = Math.min(stockRevision, this.startRevision - this.stockLag);
+    if (this.libraryId.length > 0 && !isSameLibrary) startRevision = stockRevision = catalogRevision;
     else if (isSameLibrary && startRevision <= this.endRevision)
       startRevision = Math.min(startRevision, this.startRevision);
     const latest = new Uint32Array(new Uint8Array(withdrawnItemNumbers).buffer);
@@ -71,13 +80,15 @@ export class Withdrawals {
       const isRecent = Math.abs(unixTime - listingTime) <= RETENTION_SECONDS;
       if (this.listings.size <= (isRecent ? MAX_ITEM_COUNT : MIN_ITEM_COUNT)) break;
       this.listings.delete(itemNumber);
-      startRevision = Math.max(startRevision, revision);
+      stockRevision = Math.max(stockRevision, revision);
     }
+    startRevision = Math.max(startRevision, stockRevision);
+    this.stockLag = startRevision - stockRevision;
     [this.libraryId, this.startRevision, this.endRevision] = [libraryId, startRevision, catalogRevision];
   }
 
-  /** Return whether an item's offer at `revision` may no longer apply. */
-  mayBeWithdrawn(itemNumber: number, revision: number): boolean {
-    return revision < Math.max(this.startRevision, this.listings.get(itemNumber)?.[0] ?? 0);
+  /** Return whether an item's offer at `revision` may no longer apply. With `stockLag`, a gap of only prices is ignored. */
+  mayBeWithdrawn(itemNumber: number, revision: number, stockLag = 0): boolean {
+    return revision < Math.max(this.startRevision - stockLag, this.listings.get(itemNumber)?.[0] ?? 0);
   }
 }

@@ -213,6 +213,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   keepsPromotedItems: [45, BOOL],
   skuCodes: [50, defineRepeated(defineNested(SkuCodes), MAX_ROW_FIELD_COUNT)],
   offerEnds: [51, defineRepeated(defineNested(OfferEnd), MAX_ROW_FIELD_COUNT)],
+  stockLag: [52, UINT64],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
