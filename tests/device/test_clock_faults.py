@@ -87,6 +87,46 @@ def test_boot_id_tells_a_changed_clock_from_another_host(boot_id, uptime_hours, 
     assert phone.device.refresh_tile(tile).sale_price == ""
 
 
+@pytest.mark.parametrize("has_uptime", [False, True])
+@pytest.mark.parametrize("save", [Device.end_session, Device.allow_background_upload])
+def test_ended_sale_does_not_return_after_a_changed_clock_and_a_reboot(has_uptime, save):
+    phone = VirtualPhone()
+    phone.clock.get_boot_id = lambda: "a"
+    phone.clock.get_uptime = phone.clock.get_monotonic_time if has_uptime else lambda: None
+    tile = get_sale_tile(phone, start=-86400, end=100)
+    phone.go_offline()
+    phone.clock.unix_offset -= 3 * 3600
+    for boot_id in "bc":  # The sale ends during the second run.
+        phone.run_for(60)
+        assert phone.device.refresh_tile(tile).sale_price == ("1.00" if boot_id == "b" else "")
+        save(phone.device)
+        phone.clock.get_boot_id = lambda boot_id=boot_id: boot_id
+        phone.restart()
+    assert phone.device.refresh_tile(tile).sale_price == ""
+
+
+def test_clock_that_was_ahead_in_an_earlier_run_ends_no_sale():
+    phone = VirtualPhone()
+    tile = get_sale_tile(phone, start=-86400, end=3600)
+    phone.go_offline()
+    for shift_hours in (3, -3):
+        phone.device.end_session()
+        phone.clock.unix_offset += 3600 * shift_hours
+        phone.restart()
+    assert phone.device.refresh_tile(tile).sale_price == "1.00"
+
+
+def test_sync_replaces_the_time_that_an_earlier_run_stored():
+    phone = VirtualPhone()
+    phone.clock.unix_offset += 3 * 3600
+    tile = get_sale_tile(phone, start=-86400, end=3600)
+    phone.device.allow_background_upload()
+    phone.clock.unix_offset -= 3 * 3600
+    phone.sync_again()
+    phone.restart()
+    assert phone.device.refresh_tile(tile).sale_price == "1.00"
+
+
 def test_record_without_a_boot_id_keeps_the_sale_start_after_an_upgrade():
     phone = VirtualPhone()
     phone.clock.get_uptime, phone.clock.get_boot_id = lambda: 86400, lambda: ""

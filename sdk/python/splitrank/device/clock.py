@@ -9,6 +9,7 @@ from pathlib import Path
 from splitrank.protocol.framing import Message
 
 BOOT_TIME_KEY = "boot_time"
+KNOWN_TIME_KEY = "known_time"
 _WINDOWS_BOOT_KEY = r"SYSTEM\CurrentControlSet\Control\Session Manager\Memory Management\PrefetchParameters"
 
 # Apple's CLOCK_MONOTONIC advances during sleep, unlike `time.monotonic`. Windows has neither constant.
@@ -29,6 +30,13 @@ class BootTime(Message, frozen=True):
         if self.boot_id:
             return boot_id == self.boot_id
         return unix_time - uptime < self.price_time <= self.unix_time + uptime
+
+
+class KnownTime(Message, frozen=True):
+    """A Unix time that had certainly passed, on the clock of the sync that stored `price_time`."""
+
+    unix_time: float
+    price_time: float
 
 
 @cache

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
 from splitrank.device.client import LOGOUT_KEY, DownloadFile, ProtocolClient, validate_consent
+from splitrank.device.clock import KNOWN_TIME_KEY, KnownTime
 from splitrank.device.feed import Feed
 from splitrank.device.given_items import GivenItem, normalize_item_id, parse_given_item, parse_given_items
 from splitrank.device.images import IMAGE_ERASURE_KEY, IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
@@ -130,6 +131,7 @@ class Device:
                 self._mark_image_erasure(store)
             self.images.must_repeat_erasure = self._is_image_erasure_saved
             self._feed = Feed(behaviour, self.images, self.observer, options.clock)
+            self._feed.stored_known_time = read_record(records, KNOWN_TIME_KEY, KnownTime)
             if behaviour.consented_counts is None or PENDING_WITHDRAWAL_KEY in interrupted_erasures:
                 self._feed.change_consent(has_consent)
 
@@ -194,6 +196,7 @@ class Device:
             examples.events = [join_events(*examples.events)]  # The client's thread must not take that time.
             self.dispatch(lambda: self._finish_session(examples))
         self.dispatch(self._save_behaviour)
+        self.dispatch(self._save_known_time)
 
     def wait_for_slate(self, timeout_seconds: float) -> bool:
         """Block until the device holds items, from storage or the network. Return False on timeout.
@@ -393,6 +396,7 @@ class Device:
     def allow_background_upload(self) -> None:
         """Call it whenever the app enters the background. It saves the history, and sends queued uploads."""
         self.dispatch(self._save_behaviour)
+        self.dispatch(self._save_known_time)
         self.dispatch(self.client.allow_background_upload)
 
     def request_sync(self) -> None:
@@ -508,6 +512,11 @@ class Device:
                 keys = {PERSONAL_SLATE_KEY, *self._pending_erasures} - {*self._dispatched_erasures}
                 self.client.save_state(dict.fromkeys(keys))
                 self._pending_erasures.clear()
+
+    def _save_known_time(self) -> None:
+        """Call it at times that do not depend on behaviour."""
+        if (known_time := self._feed.get_known_time()).price_time:
+            self.client.store.try_commit(KNOWN_TIME_KEY, encode_frame(known_time))
 
     def save_image_spending(self) -> None:
         spending = self.images.spending

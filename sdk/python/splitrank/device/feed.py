@@ -17,7 +17,7 @@ from splitrank.device.behaviour import Behaviour, EventCounts, ExcludedItem, Pag
 from splitrank.device.cache import Cache
 from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
-from splitrank.device.clock import BootTime, Clock
+from splitrank.device.clock import BootTime, Clock, KnownTime
 from splitrank.device.counters import SessionTiles
 from splitrank.device.display_bitmap import (
     BITS_PER_TILE,
@@ -97,6 +97,8 @@ class Feed:
         self._clock_origin = -math.inf  # The Unix time of monotonic time 0, as of the latest sync or start.
         self._boot_time: float | None = None  # Likewise of uptime 0, but only as of a sync in this run.
         self.stored_boot_time: BootTime | None = None  # Of an earlier run.
+        self.stored_known_time: KnownTime | None = None  # Likewise.
+        self._known_origin = -math.inf  # A lower bound of `_clock_origin` that no later calendar time affects.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.get_consented_history())
         self._reset_count = 0
         self.session_number = 0  # It changes whenever the feed forgets its displayed tiles.
@@ -112,9 +114,14 @@ class Feed:
         """The work that depends on behaviour is left to the next call on the app's thread."""
         if cache.state.price_time != self.candidates.cache.state.price_time:
             unix_time = max(self._clock.get_unix_time(), cache.state.price_time)
-            self._clock_origin = unix_time - self._clock.get_monotonic_time() / self._clock.time_scale
-            if self.candidates is not NO_CANDIDATES and (uptime := self._clock.get_uptime()) is not None:
+            known_time, stored = unix_time, self.stored_known_time
+            if self.candidates is NO_CANDIDATES:  # A start confirms no time.
+                is_stored = stored and stored.price_time == cache.state.price_time
+                known_time = stored.unix_time if stored and is_stored else cache.state.price_time
+            elif (uptime := self._clock.get_uptime()) is not None:
                 self._boot_time = unix_time - uptime
+            self._known_origin = known_time - self._get_monotonic_seconds()
+            self._clock_origin = max(unix_time, known_time) - self._get_monotonic_seconds()
         candidates = build_candidate_set(cache, self._get_sale_time(), self.candidates)
         self._images.set_candidates(candidates)
         self.candidates = candidates
@@ -424,20 +431,34 @@ class Feed:
         ]
         return tile.label if tile.label in labels else next(iter(labels), "")
 
+    def get_known_time(self) -> KnownTime:
+        """Return a lower bound for the next run. It ignores the calendar, which may be ahead."""
+        unix_time = self._get_boot_based_time() or self._known_origin + self._get_monotonic_seconds()
+        return KnownTime(unix_time, self.candidates.cache.state.price_time)
+
+    def _get_monotonic_seconds(self) -> float:
+        return self._clock.get_monotonic_time() / self._clock.time_scale
+
+    def _get_boot_based_time(self) -> float | None:
+        """Return the Unix time that follows from the uptime, if the latest sync was in this boot."""
+        if (uptime := self._clock.get_uptime()) is None:
+            return None
+        if self._boot_time is not None:
+            return self._boot_time + uptime
+        stored = self.stored_boot_time
+        if stored and stored.is_same_boot(self._clock.get_unix_time(), uptime, self._clock.get_boot_id()):
+            # Without a boot identifier, a reboot with an earlier calendar time also gets here.
+            return max(stored.unix_time + uptime, self._known_origin + self._get_monotonic_seconds())
+        return None
+
     def _get_sale_time(self) -> float:
         """Return the Unix time, without any change of the clock since the latest sync.
 
         Without an uptime, a clock that was set forward looks like a sleep, which stops monotonic time.
         """
-        unix_time = self._clock.get_unix_time()
-        if (uptime := self._clock.get_uptime()) is not None:
-            if self._boot_time is not None:
-                return self._boot_time + uptime
-            if (stored := self.stored_boot_time) and stored.is_same_boot(
-                unix_time, uptime, self._clock.get_boot_id()
-            ):
-                return stored.unix_time + uptime
-        min_time = self._clock_origin + self._clock.get_monotonic_time() / self._clock.time_scale
+        if (unix_time := self._get_boot_based_time()) is not None:
+            return unix_time
+        unix_time, min_time = self._clock.get_unix_time(), self._clock_origin + self._get_monotonic_seconds()
         return min_time if min_time > unix_time + MAX_CLOCK_DRIFT_SECONDS else unix_time
 
     def _read_picture_fields(self, url: str) -> dict[str, Any]:

@@ -112,6 +112,7 @@ export class ProtocolClient {
     this.runner.resumeInstall?.(); // Timers may stop once the app is hidden.
     this.saveNetworkState();
     void this.runner.enqueue(() => this.syncer.packs.saveSpending());
+    void this.runner.enqueue(() => this.state.saveKnownTime());
     return training;
   }
 
@@ -119,6 +120,7 @@ export class ProtocolClient {
     this.state.saveEdit();
     this.runner.resumeInstall?.();
     void this.runner.enqueue(() => (this.runner.requestUploads(), this.runner.saveHistory()));
+    void this.runner.enqueue(() => this.state.saveKnownTime());
   }
 
   waitForSlate(timeoutSeconds: number): Promise<boolean> {
@@ -194,6 +196,7 @@ export class ProtocolClient {
         if (!this.state.isAccountSaved) await this.state.update(() => ({}));
         await this.state.saveImageSpending();
         await this.syncer.packs.saveSpending();
+        await this.state.saveKnownTime();
       } finally {
         this.state.close();
       }

@@ -63,6 +63,9 @@ const BootTime = defineOptional(
   ]),
 );
 
+/** A Unix time that had certainly passed, on the clock of the sync that stored `priceTime`. */
+const KnownTime = defineRecord({ unixTime: float, priceTime: float });
+
 export interface StateUpdate {
   pool?: Pool;
   queue?: UploadQueue;
@@ -379,6 +382,14 @@ export class DeviceState {
     this.store.appendHistory(this.adoptCommit, edit, edited !== stored);
   }
 
+  /** Call it at times that do not depend on behaviour. */
+  async saveKnownTime(): Promise<void> {
+    await this.update(() => {
+      const record = { unixTime: this.feed.getKnownTime(), priceTime: this.cache.priceTime };
+      return record.priceTime ? { changes: { knownTime: encodeFrame(KnownTime, record) } } : undefined;
+    });
+  }
+
   async saveImageSpending(): Promise<void> {
     const update = await this.update(() => {
       const [spending, markSaved] = this.images.exportSpending() ?? [];
@@ -489,6 +500,8 @@ export class DeviceState {
     this.feed.withdrawals.loadRecords(changes);
     if (pool) this.installPool(pool);
     else this.followPersonalSlate();
+    const knownTime = readRecord(changes, "knownTime", KnownTime);
+    if (knownTime?.priceTime === this.cache.priceTime) this.feed.addKnownTime(knownTime.unixTime);
     // The store also has the edits that this device has appended while it loaded the pool.
     const stored = changes[HISTORY_KEY] && decodeHistory(this.store.records[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);
