@@ -100,27 +100,45 @@ function listMembers(moduleName) {
   );
 }
 
-/** Return the fields of a message that no other file has as a string or gives a type. Only their numbers are sent. */
-function listFieldNames(messageName) {
-  const module = sources[inputs.indexOf("src/protocol/messages.ts") - 1];
-  const [fields] = module.match(RegExp(`defineMessage\\("${messageName}".*?^}`, "ms"));
-  const [otherText, platformNames] = [
-    sources.filter((each) => each !== module).join(""),
-    listPlatformNames(),
-  ];
-  return listNames(fields, /^  ([a-z]+[A-Z]\w+): /gm).filter(
+/** Return the fields of a message or an internal interface that occur nowhere else as a string or with a type. */
+function listFieldNames(typeName) {
+  const [text, platformNames] = [sources.join(""), listPlatformNames()];
+  const [fields] = text.match(RegExp(`(defineMessage\\("|interface )${typeName}\\b.*?^}`, "ms"));
+  const otherText = text.replace(fields, "");
+  return listNames(fields, /^  ([a-z]+[A-Z]\w+)\??: /gm).filter(
     (name) =>
       !platformNames.includes(name) &&
       !RegExp(`"${name}"|\\b${name}\\??: (?:number|string|boolean|[A-Z][a-z])`).test(otherText),
   );
 }
 
-// tests/device/test_typescript_browser.py observes these.
-const KEPT_NAMES = ["queueUpload", "isBlocked", "saveEdit", "saveHistory", "isTokenOutdated", "hasLock"];
+const CODEC_PATHS = ["@msgpack/msgpack/src/Decoder.ts", "@msgpack/msgpack/src/Encoder.ts", "pbf/index.js"];
+
+/** Return the methods of the codecs' classes that the SDK names at most after `reader.` or `writer.`. */
+function listCodecMethods() {
+  const [text, platformNames] = [sources.join(""), listPlatformNames()];
+  return CODEC_PATHS.map((path) => readFileSync(`node_modules/${path}`, "utf8"))
+    .flatMap((source) => listNames(source, /^ {2,4}(?:private |public )?([a-z]+[A-Z]\w*)\(.* \{/gm))
+    .filter(
+      (name) => !platformNames.includes(name) && !RegExp(`(?<!(reader|writer)\\.)\\b${name}\\b`).test(text),
+    );
+}
+
+// tests/device/test_typescript_browser.py and benchmarks/independent_check observe these.
+const KEPT_NAMES = [
+  "queueUpload",
+  "isBlocked",
+  "saveEdit",
+  "saveHistory",
+  "isTokenOutdated",
+  "hasLock",
+  "detailLag",
+];
 const mangledNames = [
   ...listInternalMembers(),
+  ...listCodecMethods(),
   ...["scheduler", "networks"].flatMap(listMembers),
-  ...["SyncRequest", "SyncResponse", "FeedRules", "Offers"].flatMap(listFieldNames),
+  ...["SyncRequest", "SyncResponse", "FeedRules", "Offers", "Pool", "Cache"].flatMap(listFieldNames),
 ].filter((name) => !KEPT_NAMES.includes(name));
 
 await build({

@@ -26,7 +26,11 @@ from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
-from splitrank.aggregation.final_batches import expire_device_digests, read_final_batches
+from splitrank.aggregation.final_batches import (
+    erase_device_digests,
+    expire_device_digests,
+    read_final_batches,
+)
 from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY, read_latest_record
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.launcher import LocalCluster
@@ -397,6 +401,29 @@ async def test_replaced_batch_is_recognized_after_its_digests_expired(operator, 
     assert await read_device_digests(control, latest.epoch) == {(0, 0, 1): {(1, zlib.crc32(kept_id) % 256)}}
     assert await fetch_statuses(operator, receipt_key, kept_id, receipts[:1]) == [OutcomeStatus.COUNTED]
     assert await fetch_statuses(operator, receipt_key, lost_id, receipts[1:]) == [OutcomeStatus.LOST]
+
+
+@pytest.mark.parametrize("is_erased_before_recovery", [False, True])
+async def test_untagged_receipt_is_not_counted_by_a_guess(operator, monkeypatch, is_erased_before_recovery):
+    monkeypatch.setattr("splitrank.aggregation.client.compute_upload_tag", lambda *_: b"")
+    receipt_key = SecretFiles(operator.config.secrets_directory).receipt_key.read_bytes()
+    control, receipts, images = operator.stores.control, [], []
+    await operator.import_catalog(create_items())
+    kept_id, device_ids = create_device_id(0), iter(lambda: create_device_id(0), None)
+    lost_id = next(each for each in device_ids if zlib.crc32(each) % 256 == zlib.crc32(kept_id) % 256)
+    for device_id in (kept_id, lost_id):
+        await control.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range("shards/")])
+        receipts.append(await fetch_receipt(operator, create_upload(device_id=device_id)))
+        images.append(await control.get_range("", "~", 10_000))
+    await recover_image(operator, images[0])
+    assert await fetch_statuses(operator, receipt_key, kept_id, receipts[:1]) == [OutcomeStatus.COUNTED]
+    assert await fetch_statuses(operator, receipt_key, lost_id, receipts[1:]) == [OutcomeStatus.LOST]
+    if is_erased_before_recovery:  # Such a batch gets no digests.
+        digest_range = get_prefix_range(f"{LATEST_KEY}/final-batches/")
+        await control.commit(expected={}, puts={}, deleted_ranges=[digest_range])
+    else:
+        await erase_device_digests(control, {0: {kept_id: 1}})  # As their expiry does.
+    assert await fetch_statuses(operator, receipt_key, lost_id, receipts[1:]) == [OutcomeStatus.PENDING]
 
 
 async def test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt(operator):

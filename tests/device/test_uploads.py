@@ -214,6 +214,18 @@ def test_comparison_report_spends_the_same_budget():
     assert [upload.kind for upload, _ in phone.observer.trained] == [UploadKind.COMPARISON]
 
 
+def test_receipt_that_an_outdated_gateway_calls_invalid_waits_for_a_current_one(phone):
+    """A gateway of release 0.3.0 that is cut off from the store knows no upload tags."""
+    phone.upload_in_background()
+    outcome = Outcome(OutcomeStatus.INVALID_RECEIPT, 0)
+    for age_seconds, expected in [(86_400, []), (5, [outcome])]:
+        phone.gateway.response_overrides = {"outcomes": (outcome,), "catalog_age_seconds": age_seconds}
+        phone.device.request_sync()
+        phone.run_for(5)
+        assert list(phone.observer.outcomes.values()) == expected
+        assert len(phone.device.client.uploader.queue.receipts) == 1 - len(expected)
+
+
 def test_unknown_outcome_status_means_pending(phone):
     phone.upload_in_background()
     phone.gateway.response_overrides["outcomes"] = (Outcome(77, 1),)

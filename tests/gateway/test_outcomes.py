@@ -64,7 +64,8 @@ class History:
         if (receipts.parse_history_id(receipt) if history_id is None else history_id) != self.history_id:
             is_established = self.latest_record.epoch or self.latest_record.aged_version
             return OutcomeStatus.LOST if is_established else OutcomeStatus.PENDING, 0
-        if is_batch_replaced(self.final_batches, position, device_id, receipts.parse_upload_tag(receipt)):
+        upload_tag = receipts.parse_upload_tag(receipt)
+        if is_replaced := is_batch_replaced(self.final_batches, position, device_id, upload_tag):
             return OutcomeStatus.LOST, 0
         for record in (each for each in self.versions if each.version > position.base_version):
             if position.shard >= SHARD_COUNT:
@@ -72,6 +73,8 @@ class History:
             if record.log_ends[position.shard] >= position.batch_sequence:
                 if record.range_epoch != position.epoch:
                     return OutcomeStatus.LOST, 0
+                if is_replaced is None:
+                    break
                 is_stale = position.base_version < record.min_base_version
                 return OutcomeStatus.STALE if is_stale else OutcomeStatus.COUNTED, record.version
             if record.epoch > position.epoch:

@@ -29,6 +29,37 @@ test("an upload is retried with the same bytes across restarts, and its outcome 
   );
 });
 
+test("a receipt that an outdated gateway calls invalid waits for a current one", async () => {
+  await phone.runSession();
+  await phone.uploadInBackground();
+  const outcomes = [{ status: 4, version: 0 }];
+  for (const [catalogAgeSeconds, expectedCount] of [
+    [86_400, 0],
+    [5, 1],
+  ]) {
+    phone.answer = () => new Response(createSlate({ catalogAgeSeconds, outcomes }));
+    const installCount = phone.countEvents("install");
+    phone.device.requestSync();
+    await runFor(5);
+    expect([phone.countEvents("install"), phone.countEvents("outcome")]).toEqual([
+      installCount + 1,
+      expectedCount,
+    ]);
+  }
+  expect(phone.events).toContainEqual(
+    expect.objectContaining({ type: "outcome", status: "invalid_receipt" }),
+  );
+});
+
+test.each([
+  ["priceSchedules", (itemNumber: number) => ({ itemNumber, schedule: "1900000000 18.00 EUR   ;" })],
+  ["offerEnds", (itemNumber: number) => ({ itemNumber, time: 1_900_000_000 })],
+])("a response with 1,500 %s is installed", async (name, createElement) => {
+  phone.slate = createSlate({ [name]: Array.from({ length: 1500 }, (_, index) => createElement(index)) });
+  expect(await phone.listOrder()).toHaveLength(100);
+  expect(phone.countEvents("error")).toBe(0);
+});
+
 test.each([
   [410, "stale", 1],
   [409, "conflict", 1],

@@ -188,22 +188,27 @@ test.each([
   { save: "endSession", hasUptime: false },
   { save: "allowBackgroundUpload", hasUptime: false },
   { save: "close", hasUptime: false },
-] as const)("the time of $save outlasts a changed clock and a reboot, uptime: $hasUptime", async ({ save, hasUptime }) => {
-  const getUptime = hasUptime ? () => 1 + performance.now() / 1000 : undefined;
-  await phone.restart(false, { getUptime, bootId: "a" });
-  await phone.runSession(2, 0);
-  vi.setSystemTime(Date.now() - 3 * 3600_000);
-  for (const bootId of ["b", "c"]) {
-    await runFor(1000);
-    const { serverTime } = phone.device;
-    await phone.device[save]();
-    await runFor(0.1);
-    phone.device["client"].state.close(); // The app is killed.
-    phone.device["client"].runner.isClosed = true;
-    await phone.restart(false, { getUptime, bootId });
-    expect(Math.abs(phone.device.serverTime - serverTime)).toBeLessThan(1);
-  }
-});
+] as const)(
+  "the time of $save outlasts a changed clock and a reboot, uptime: $hasUptime",
+  async ({ save, hasUptime }) => {
+    const getUptime = hasUptime ? () => 1 + performance.now() / 1000 : undefined;
+    await phone.restart(false, { getUptime, bootId: "a" });
+    await phone.runSession(2, 0);
+    vi.setSystemTime(Date.now() - 3 * 3600_000);
+    phone.answer = failNetwork;
+    for (const bootId of ["b", "c"]) {
+      phone.device.startSession();
+      await runFor(1000);
+      const { serverTime } = phone.device;
+      await phone.device[save]();
+      await runFor(0.1);
+      phone.device["client"].state.close(); // The app is killed.
+      phone.device["client"].runner.isClosed = true;
+      await phone.restart(false, { getUptime, bootId });
+      expect(Math.abs(phone.device.serverTime - serverTime)).toBeLessThan(1);
+    }
+  },
+);
 
 test("a clock that was ahead in an earlier run leaves no later time", async () => {
   await phone.runSession(2, 0);

@@ -34,7 +34,7 @@ _SEGMENT_KEY_PATTERN = re.compile(rb"shards/[0-9]{4}/segments/[0-9]{16}")
 _MAX_BATCH_COUNT = 4
 _PAGE_LENGTH = 8
 _MAX_EARLIER_FOLD_COUNT = 64  # Each may cost the read of a file.
-_ERASED_DIGEST_MASK = 0xFF  # These bits identify no device, and keep the outcome of an erased one's receipt.
+_ERASED_DIGEST_MASK = 0xFF  # These bits identify no device, and still show most losses.
 
 
 class FinalBatch(NamedTuple):
@@ -66,16 +66,20 @@ class _FoldedBatches(Message, frozen=True):
 
 def is_batch_replaced(
     batches: FinalBatches, position: LogPosition, device_id: bytes, upload_tag: bytes
-) -> bool:
-    """Return whether the log kept another batch at `position` than the one with this device's upload."""
+) -> bool | None:
+    """Return whether the log kept another batch at `position` than the one with this device's upload.
+
+    Return None if that is unknown, because the receipt has no tag and the digests are truncated or missing.
+    """
     if (batch := batches.get((position.epoch, position.shard, position.batch_sequence))) is None:
         return False
     if upload_tag and batch.upload_tags:
         return upload_tag not in batch.upload_tags
     digest = zlib.crc32(device_id)
-    return bool(batch.device_digests) and batch.device_digests.isdisjoint(
-        (position.base_version, each) for each in (digest, digest & _ERASED_DIGEST_MASK)
-    )
+    if (position.base_version, digest) in batch.device_digests:
+        return False
+    may_match = (position.base_version, digest & _ERASED_DIGEST_MASK) in batch.device_digests
+    return None if may_match or not batch.device_digests else True
 
 
 def _list_upload_tags(uploads: UploadTable) -> list[bytes]:

@@ -48,7 +48,7 @@ class Fragment(IntEnum):
     VERSION_PAGE = auto()  # The page's index: VERSION_PAGE.
     # In the table of one batch, which also has a PACK_LIST or VERSION_PAGE that is not ready
     FILL_REVISION = auto()  # The region's index: one integer.
-    REPLACED_BATCH = auto()  # The job's index, the receipt's index: one integer, as a Boolean.
+    REPLACED_BATCH = auto()  # The job's index, the receipt's index: one integer, as a Boolean, or -1.
 
 
 class Status(IntEnum):

@@ -30,6 +30,7 @@ _MARKER_END = _POSITION_END + len(receipts.HISTORY_MARKER)
 _HISTORY_END = _MARKER_END + HISTORY_ID_SIZE
 _MARKER = int.from_bytes(receipts.HISTORY_MARKER, "little")
 _NO_HISTORY_ID = -1
+_UNKNOWN_REPLACEMENT = -1
 _MAX_PAGE_BYTES = 16 << 20
 
 _VERSION = define_record("version", "epoch", "range_epoch", "min_base_version")
@@ -109,7 +110,8 @@ class OutcomeTable:
         position, batches = receipts.parse_receipt(receipt), self._versions.final_batches
         assert position
         is_replaced = is_batch_replaced(batches, position, device_id, receipts.parse_upload_tag(receipt))
-        self._batch_fragments.add_fragment(key, np.array([is_replaced], np.int64))
+        replacement = _UNKNOWN_REPLACEMENT if is_replaced is None else is_replaced
+        self._batch_fragments.add_fragment(key, np.array([replacement], np.int64))
 
 
 @kernel
@@ -190,10 +192,16 @@ def resolve_receipt(
         return _INVALID_RECEIPT, 0
     if history_id != outcomes.history_id:
         return _LOST if outcomes.is_established else _PENDING, 0
+    replacement = 0
     if epoch <= outcomes.last_final_epoch:
         table = outcomes.batch_fragments
-        if get_integer(
+        replacement = get_integer(
             require_fragment(miss, table, Fragment.REPLACED_BATCH, job_index, receipt_index, 0), 0
-        ):
+        )
+        if replacement > 0:
             return _LOST, 0
-    return find_outcome(miss, outcomes, epoch, shard, sequence if sequence >= 0 else MAX_INT64, base_version)
+    sequence = sequence if sequence >= 0 else MAX_INT64
+    status, version = find_outcome(miss, outcomes, epoch, shard, sequence, base_version)
+    if replacement == _UNKNOWN_REPLACEMENT and status in (_COUNTED, _STALE):
+        return _PENDING, 0
+    return status, version

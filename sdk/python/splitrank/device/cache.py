@@ -22,7 +22,7 @@ from splitrank.protocol.versions import Model
 
 EMPTY_LIBRARY = create_library()
 EMPTY_SLATE = create_slate((), EMPTY_LIBRARY, EMPTY_LIBRARY)
-_MAX_CURRENT_AGE_SECONDS = 10  # A gateway that follows the store confirms its catalog every 5 or 6 s.
+MAX_CURRENT_AGE_SECONDS = 10  # A gateway that follows the store confirms its catalog every 5 or 6 s.
 
 _logger = logging.getLogger(__name__)
 
@@ -241,7 +241,7 @@ def apply_sync_response_in_steps(
     has_older_switches = 0 < response.switch_revision < cache.state.switch_revision
     switches = cache.state if has_older_switches and not response.rules else response
     # An outdated gateway may not know that a switch was turned off.
-    is_outdated = has_older_switches or response.catalog_age_seconds > _MAX_CURRENT_AGE_SECONDS
+    is_outdated = has_older_switches or response.catalog_age_seconds > MAX_CURRENT_AGE_SECONDS
     allowed = cache.state if is_outdated else SyncState()
     may_rerank = allowed.is_reranking_enabled or allowed.is_reranking_disabled_by_arm
     is_training_enabled = switches.is_training_enabled and allowed.is_training_enabled

@@ -547,7 +547,7 @@ class ProtocolClient:
             changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(gateways))}
             if stale.entries or previous_stale.entries:
                 changes = {**changes, STALE_GATEWAYS_KEY: encode_frame(stale)}
-            self.uploader.apply_sync(sent.receipts, message.outcomes, message.server_time, changes)
+            self.uploader.apply_sync(sent.receipts, message, changes)
 
         try:
             yield from self._installer.install_cache(cache, commit_changes)

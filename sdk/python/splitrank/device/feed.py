@@ -98,7 +98,9 @@ class Feed:
         self._boot_time: float | None = None  # Likewise of uptime 0, but only as of a sync in this run.
         self.stored_boot_time: BootTime | None = None  # Of an earlier run.
         self.stored_known_time: KnownTime | None = None  # Likewise.
-        self._known_origin = -math.inf  # A lower bound of `_clock_origin` that no later calendar time affects.
+        self._known_origin = (
+            -math.inf
+        )  # A lower bound of `_clock_origin` that no later calendar time affects.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.get_consented_history())
         self._reset_count = 0
         self.session_number = 0  # It changes whenever the feed forgets its displayed tiles.

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from splitrank.device.cache import Cache
+from splitrank.device.cache import MAX_CURRENT_AGE_SECONDS, Cache
 from splitrank.device.clock import Clock
 from splitrank.device.counters import SessionTiles, select_source
 from splitrank.device.observer import Observer
@@ -27,7 +27,7 @@ from splitrank.privacy.randomizer import (
     validate_privacy,
 )
 from splitrank.protocol.framing import ProtocolError, encode_frame
-from splitrank.protocol.messages import UPLOAD_ID_SIZE, Outcome, OutcomeStatus, UploadKind
+from splitrank.protocol.messages import UPLOAD_ID_SIZE, Outcome, OutcomeStatus, SyncResponse, UploadKind
 from splitrank.protocol.versions import Model
 
 _logger = logging.getLogger(__name__)
@@ -198,19 +198,18 @@ class Uploader:
         )
 
     def apply_sync(
-        self,
-        receipts: Sequence[PendingReceipt],
-        outcomes: Sequence[Outcome],
-        server_time: float,
-        changes: Changes,
+        self, receipts: Sequence[PendingReceipt], response: SyncResponse, changes: Changes
     ) -> None:
         """Commit `changes` together with a sync response's outcomes and the debits that it expires."""
+        # An outdated gateway may not know a receipt's format, as release 0.3.0 knows no upload tag.
+        is_outdated = response.catalog_age_seconds > MAX_CURRENT_AGE_SECONDS
         final_outcomes = {
             receipt.upload_id: Outcome(OutcomeStatus(outcome.status), outcome.version)
-            for receipt, outcome in zip(receipts, outcomes, strict=True)
+            for receipt, outcome in zip(receipts, response.outcomes, strict=True)
             if OutcomeStatus.PENDING < outcome.status <= max(OutcomeStatus)
+            and not (is_outdated and outcome.status == OutcomeStatus.INVALID_RECEIPT)
         }
-        budget = self.budget.expire_debits(self._clock.get_unix_time(), server_time)
+        budget = self.budget.expire_debits(self._clock.get_unix_time(), response.server_time)
         self.save(self.queue.remove_receipts(final_outcomes), budget, changes)
         for upload_id, outcome in final_outcomes.items():
             self._observer.on_outcome(upload_id, outcome)

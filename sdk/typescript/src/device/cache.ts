@@ -9,7 +9,7 @@ import type { Steps } from "./clock.js";
 import { getUsableWeights } from "../model/weights.js";
 
 const MAX_SERVER_SCORE = 510;
-const MAX_CURRENT_AGE_SECONDS = 10; // A gateway that follows the store confirms its catalog every 5 or 6 s.
+export const MAX_CURRENT_AGE_SECONDS = 10; // A gateway that follows the store confirms its catalog every 5 or 6 s.
 const EMPTY_BULK = {
   model: undefined,
   halfWeights: NO_BYTES,

@@ -7,6 +7,7 @@ import {
   getReportedFeatureSpace,
   keepPreviousModel,
   limitBlocks,
+  MAX_CURRENT_AGE_SECONDS,
 } from "./cache.js";
 import { Installer } from "./installer.js";
 import {
@@ -153,13 +154,15 @@ export class Syncer {
     const decoded = await run(decodeSyncBody(body, packs));
     const { response } = decoded;
     check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
+    // An outdated gateway may not know a receipt's format, as release 0.3.0 knows no upload tag.
+    const isOutdated = response.catalogAgeSeconds > MAX_CURRENT_AGE_SECONDS;
     const outcomes = response.outcomes
       .map(({ status, version }, index) => ({
         uploadId: pending[index].uploadId,
         status: OUTCOME_STATUSES[status] ?? "pending",
         version,
       }))
-      .filter(({ status }) => status !== "pending");
+      .filter(({ status }) => status !== "pending" && !(isOutdated && status === "invalid_receipt"));
     const commit = async (stored: Cache) => {
       // Every response restores the first blocks, so without a copy in memory each sync would download them.
       const storedBlockCount = stored.cursor.blockCount;
