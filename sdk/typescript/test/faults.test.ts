@@ -7,7 +7,7 @@ import { FeedRules, UploadRequest } from "../src/protocol/messages.js";
 import { decodeMessage } from "../src/protocol/wire.js";
 import type { Records } from "../src/index.js";
 import { createSlate, encodePlanes, selectSlots } from "./gateway.js";
-import { phone, runFor } from "./phone.js";
+import { failNetwork, phone, runFor } from "./phone.js";
 import { listSeeds } from "./seeds.js";
 import { toHex } from "./support.js";
 
