@@ -103,11 +103,14 @@ function listMembers(moduleName) {
 /** Return the fields of a message or an internal interface that occur nowhere else as a string or with a type. */
 function listFieldNames(typeName) {
   const [text, platformNames] = [sources.join(""), listPlatformNames()];
-  const [fields] = text.match(RegExp(`(defineMessage\\("|interface )${typeName}\\b.*?^}`, "ms"));
+  const findFields = (name) => text.match(RegExp(`(defineMessage\\("|interface )${name}\\b.*?^}`, "ms"))[0];
+  const fields = findFields(typeName);
   const otherText = text.replace(fields, "");
+  const requestFields = ["SyncRequest", "UploadRequest"].map(findFields).join(""); // `decodeRequest` returns them.
   return listNames(fields, /^  ([a-z]+[A-Z]\w+)\??: /gm).filter(
     (name) =>
       !platformNames.includes(name) &&
+      !requestFields.includes(` ${name}: `) &&
       !RegExp(`"${name}"|\\b${name}\\??: (?:number|string|boolean|[A-Z][a-z])`).test(otherText),
   );
 }
@@ -138,7 +141,7 @@ const mangledNames = [
   ...listInternalMembers(),
   ...listCodecMethods(),
   ...["scheduler", "networks"].flatMap(listMembers),
-  ...["SyncRequest", "SyncResponse", "FeedRules", "Offers", "Pool", "Cache"].flatMap(listFieldNames),
+  ...["SyncResponse", "FeedRules", "Offers", "Pool", "Cache"].flatMap(listFieldNames),
 ].filter((name) => !KEPT_NAMES.includes(name));
 
 await build({

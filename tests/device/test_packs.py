@@ -225,7 +225,7 @@ def test_tile_outside_the_library_stays_while_100_other_prices_change():
     assert phone.device.refresh_tile(tile)
 
 
-def test_tile_has_its_new_price_or_is_removed_while_the_changed_prices_exceed_one_response(catalog):
+def test_tile_has_its_new_price_or_none_while_the_changed_prices_exceed_one_response(catalog):
     phone = CatalogPhone(catalog)
     phone.open_feed()
     phone.run_for(30)
@@ -233,7 +233,7 @@ def test_tile_has_its_new_price_or_is_removed_while_the_changed_prices_exceed_on
     prices = {f"item-{index}": f"{random.randrange(10**6)}.99" for index in range(5000)}
     catalog.apply_changes([ItemPatch(item_id, {"price": price}) for item_id, price in prices.items()])
     phone.sync_again()
-    refreshed_tiles = list(filter(None, map(phone.device.refresh_tile, tiles)))
+    refreshed_tiles = [tile for tile in map(phone.device.refresh_tile, tiles) if tile.price]
     assert 100 < len(refreshed_tiles) < len(tiles)
     assert all(tile.price == prices[tile.item_id] for tile in refreshed_tiles)
     phone.run_for(5)

@@ -8,6 +8,7 @@ import pytest
 
 from fixtures.catalog import create_items
 from fixtures.catalog_phone import CatalogPhone
+from fixtures.clocks import override_clock
 from fixtures.scripted_gateway import START_TIME
 from fixtures.seeds import list_seeds
 from splitrank.candidates.local import LocalCatalog
@@ -44,7 +45,7 @@ def compact_catalog(catalog):
 @pytest.mark.parametrize("seed", list_seeds(4))
 def test_only_tiles_whose_offers_changed_are_removed(seed):
     rng, (phone, tiles) = random.Random(seed), open_product_page()
-    catalog, changed_ids = phone.catalog, set()
+    catalog, changed_ids, unavailable_ids = phone.catalog, set(), set()
     other_ids = [f"item-{index}" for index in range(1100, 5000)]
     for round_index in range(4):
         for _ in range(rng.randint(1, 3)):
@@ -57,11 +58,15 @@ def test_only_tiles_whose_offers_changed_are_removed(seed):
             else:
                 catalog.apply_changes([], item_ids[-300:])
                 other_ids = sorted(set(other_ids) - set(item_ids[-300:]))
+            if not values or "available" in values:
+                unavailable_ids.update(item_ids if values else item_ids[-300:])
             if rng.random() < 0.3:
                 catalog.view = CatalogView([compact_catalog(catalog)])
         phone.sync_again()
-        kept_ids = {tile.item_id for tile in tiles if phone.device.refresh_tile(tile)}
-        assert kept_ids == {tile.item_id for tile in tiles} - changed_ids
+        kept_tiles = list(filter(None, map(phone.device.refresh_tile, tiles)))
+        priced_ids = {tile.item_id for tile in kept_tiles if tile.price}
+        assert priced_ids == {tile.item_id for tile in tiles} - changed_ids
+        assert unavailable_ids.isdisjoint(tile.item_id for tile in kept_tiles)
 
 
 def start_sale(catalog, price, item_count=9000):
@@ -89,16 +94,29 @@ def test_available_tiles_stay_without_prices_after_a_sale_that_no_list_holds(sol
     assert all(map(phone.device.refresh_tile, tiles))
 
 
-def test_sale_keeps_no_tile_that_was_removed_or_expires_soon():
-    phone, tiles = open_product_page(10_200)
-    phone.catalog.apply_changes([], [tiles[0].item_id])
-    phone.catalog.apply_changes([ItemPatch(tiles[1].item_id, {"expiration_date": START_TIME + 1000})])
-    start_sale(phone.catalog, "1.01", 3800)
-    phone.catalog.apply_changes(
-        [ItemPatch(f"item-{each}", {"price": "1.01"}) for each in range(5100, 10_200)]
-    )
+def test_only_repriced_tiles_lose_their_prices_after_sales_that_exceed_the_devices_list():
+    phone, tiles = open_product_page(21_000)
+    phone.catalog.apply_changes([ItemPatch(tiles[0].item_id, {"available": False})])
     phone.sync_again()
-    assert [bool(phone.device.refresh_tile(tile)) for tile in tiles[:4]] == [False, False, True, True]
+    patches = [ItemPatch(tile.item_id, {"price": "1.01"}) for tile in tiles[:2]]
+    for indexes in (range(1100, 5000), range(5100, 13_000), range(13_000, 21_000)):
+        phone.catalog.apply_changes(patches + [ItemPatch(f"item-{i}", {"price": "1.01"}) for i in indexes])
+        phone.sync_again()
+        prices = [tile and tile.price for tile in map(phone.device.refresh_tile, tiles[:3])]
+        assert prices == [None, "", tiles[2].price if indexes.stop < 21_000 else ""]
+
+
+def test_sale_keeps_no_tile_that_was_removed_or_expires_soon():
+    with override_clock(get_unix_time=lambda: START_TIME):
+        phone, tiles = open_product_page(10_200)
+        phone.catalog.apply_changes([], [tiles[0].item_id])
+        phone.catalog.apply_changes([ItemPatch(tiles[1].item_id, {"expiration_date": START_TIME + 1000})])
+        start_sale(phone.catalog, "1.01", 3800)
+        phone.catalog.apply_changes(
+            [ItemPatch(f"item-{each}", {"price": "1.01"}) for each in range(5100, 10_200)]
+        )
+        phone.sync_again()
+        assert [bool(phone.device.refresh_tile(tile)) for tile in tiles[:4]] == [False, False, True, True]
 
 
 def test_device_without_a_recent_sync_gets_no_earlier_withdrawals():

@@ -110,21 +110,19 @@ test("another tab gets the slate, and its erasure", async () => {
 });
 
 test("a personal tile stays without its price after a sale that no list holds", async () => {
-  await phone.restart(true, { fetchPersonalSlate: async (cursor) => formatSlate(cursor, 0) });
+  await phone.restart(true, { fetchPersonalSlate: async (cursor) => formatSlate(cursor, 1) });
+  phone.slate = createSlate({ catalogRevision: 1 });
   phone.device.startSession();
   await runFor(100);
-  const [soldOutTile, tile] = phone.device.getNextTiles(2);
-  const withdrawnItemNumbers = new Uint8Array(Uint32Array.of(Number(soldOutTile.itemId)).buffer);
-  phone.slate = createSlate({
-    catalogRevision: 5,
-    withdrawalStartRevision: 5,
-    stockLag: 5,
-    withdrawnItemNumbers,
-  });
+  const [tile] = phone.device.getNextTiles(1);
+  phone.slate = createSlate({ catalogRevision: 5, withdrawalStartRevision: 5, stockStartRevision: 1 });
   await runFor(76);
   expect(phone.device.getPersonalSlateStatus().itemCount).toBe(0);
-  expect(phone.device.refreshTile(soldOutTile)).toBeUndefined();
   expect(phone.device.refreshTile(tile)).toMatchObject({ itemId: tile.itemId, price: "" });
+  const withdrawnItemNumbers = new Uint8Array(Uint32Array.of(Number(tile.itemId)).buffer);
+  phone.slate = createSlate({ catalogRevision: 6, withdrawalStartRevision: 5, withdrawnItemNumbers });
+  await runFor(76);
+  expect(phone.device.refreshTile(tile)).toBeUndefined();
 });
 
 test("the device fetches a slate for each session, and again after a sync has withdrawn an item", async () => {

@@ -1,7 +1,7 @@
 /** Views outside the feed, and the related items that come with a product page. */
 
 import { expect, test, vi } from "vitest";
-import { createSlate } from "./gateway.js";
+import { type SlateOptions, createSlate } from "./gateway.js";
 import { Phone, phone, runFor } from "./phone.js";
 
 const LAMP = { item_id: "lamp", item_number: 900_000, title: "Lamp", regular_price: "30", sale_price: "25" };
@@ -93,41 +93,43 @@ test("a tile outside the library stays while thousands of other offers change", 
   expect(await sync(4, new Uint8Array())).toEqual([]); // The list did not fit.
 });
 
-test("an available tile stays without its price after a sale that no list holds", async () => {
+test("an available tile stays without its price after a shop-wide sale", async () => {
   await phone.listOrder();
   phone.device.setRelatedItems(
-    [1, 2, 3].map((each) => ({
+    [0, 1, 2, 3].map((each) => ({
       ...LAMP,
       item_id: `lamp-${each}`,
-      item_number: 900_000 + each,
+      item_number: each + 1998,
       catalog_revision: 1,
     })),
   );
-  const tiles = phone.device.getNextTiles(3);
-  const sync = async (
-    catalogRevision: number,
-    withdrawalStartRevision: number,
-    stockLag: number,
-    index: number,
-  ) => {
-    const withdrawnItemNumbers = new Uint8Array(Uint32Array.of(900_000 + index).buffer);
-    phone.slate = createSlate({ catalogRevision, withdrawalStartRevision, stockLag, withdrawnItemNumbers });
+  const tiles = phone.device.getNextTiles(4);
+  const listPrices = () => tiles.map((tile) => phone.device.refreshTile(tile)?.price);
+  const sync = async (catalogRevision: number, itemNumbers: number[], fields: SlateOptions) => {
+    const withdrawnItemNumbers = new Uint8Array(Uint32Array.from(itemNumbers).buffer);
+    phone.slate = createSlate({
+      catalogRevision,
+      withdrawalStartRevision: catalogRevision - 1,
+      withdrawnItemNumbers,
+      ...fields,
+    });
     phone.device.requestSync();
     await runFor(5);
-    return listTiles();
+    return listPrices();
   };
-  const listTiles = () =>
-    tiles
-      .flatMap((tile) => phone.device.refreshTile(tile) ?? [])
-      .map((tile) => [tile.itemId, tile.price + tile.regularPrice + tile.salePrice]);
-  expect(await sync(5, 5, 4, 1)).toEqual([
-    ["lamp-2", ""],
-    ["lamp-3", ""],
+  const stockChanges = Uint8Array.of(32 + 11, 0xfa, 0x10); // Only item 2000.
+  expect(await sync(2, [1998, 2000], { stockStartRevision: 1, stockChanges })).toEqual([
+    "",
+    "25",
+    undefined,
+    "25",
   ]);
-  expect(await sync(6, 5, 0, 2)).toEqual([["lamp-3", ""]]);
+  expect(await sync(3, [2000], { stockStartRevision: 2 })).toEqual(["", "25", undefined, "25"]);
+  expect(await sync(5, [], { stockStartRevision: 3 })).toEqual(["", "", undefined, ""]); // The prices have a gap.
+  expect(await sync(6, [1999], {})).toEqual(["", undefined, undefined, ""]);
   await phone.restart();
-  expect(listTiles()).toEqual([["lamp-3", ""]]);
-  expect(await sync(9, 9, 2, 0)).toEqual([]); // The list omits revision 7.
+  expect(listPrices()).toEqual(["", undefined, undefined, ""]);
+  expect(await sync(9, [], { stockStartRevision: 7 })).toEqual(Array(4).fill(undefined));
 });
 
 test("a view's category and brand are normalized like the catalog's", () => {

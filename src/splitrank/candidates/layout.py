@@ -30,7 +30,7 @@ class Fragment(IntEnum):
     DETAIL_LOG = auto()  # The block count: DETAIL_LOG.
     EARLIER_WITHDRAWALS = auto()  # The first index in the withdrawals, whether all follow: those fields.
     STOCK_REVISIONS = auto()  # The integers of `revisions`, in the withdrawals without prices.
-    STOCK_CHANGES = auto()  # The first index in those: the fields that replace the earlier withdrawals.
+    STOCK_CHANGES = auto()  # The first index in those: their fields.
     SLATE_REVISION = auto()  # The block count: one integer.
     SLATE_POSITION = auto()  # The block count: the two integers of a position in the details.
     SUPPLEMENT = auto()  # The held block count, the page's index, the slot count: a group.

@@ -158,7 +158,7 @@ class RegionLibrary:
             case Fragment.STOCK_REVISIONS:
                 content = current.update_stock_list().revisions
             case Fragment.STOCK_CHANGES:
-                content = current.withdrawals.encode_stock_fields(current.update_stock_list(), argument)
+                content = current.update_stock_list().encode_stock_fields(argument)
             case Fragment.SLATE_REVISION:
                 content = np.array([self._find_slate_revision(argument)], np.int64)
             case Fragment.SLATE_POSITION:

@@ -30,7 +30,8 @@ from splitrank.protocol.wire import encode_fields
 
 ITEM_NUMBER_SIZE = 4
 _RICE_LIST_LEVEL = 2  # From this `protocol_level` on, a device reads `earlier_withdrawals`.
-_STOCK_LAG_LEVEL = FAILOVER_LEVEL  # From this one on, it reads `stock_lag`.
+_STOCK_LIST_LEVEL = FAILOVER_LEVEL  # From this one on, it reads `stock_changes`.
+_MIN_SALE_ITEM_COUNT = 1024  # With fewer repriced items, a complete list gets no `stock_changes`.
 _MAX_STOCK_ROW_COUNT = 65_536  # Of one table, for a list without prices. A sync waits while they are read.
 _NEAR_END_SECONDS = 86_400  # Feeds move later dates every night, which must not withdraw every tile.
 _MINUTE_MODULUS = 2**16 - 1
@@ -131,12 +132,13 @@ class WithdrawalList:
         numbers = np.sort(self._item_numbers[index : None if includes_latest else self._latest_index])
         return _encode_earlier_fields(numbers.tobytes(), int(self._revisions[index]))
 
-    def encode_stock_fields(self, stock_list: "WithdrawalList", index: int) -> bytes:
-        """Return the fields that add the items of `stock_list` from `index` on to this list's latest."""
-        start_revision = int(self._revisions[self._latest_index])
-        numbers = np.sort(stock_list._item_numbers[index:])
-        lag_field = encode_fields(SyncResponse, stock_lag=start_revision - int(stock_list._revisions[index]))
-        return _encode_earlier_fields(numbers.tobytes(), start_revision) + lag_field
+    def encode_stock_fields(self, index: int) -> bytes:
+        """Return the fields for the items from `index` on, in a list without prices."""
+        return encode_fields(
+            SyncResponse,
+            stock_changes=encode_rice_list(compute_slot_gaps(np.sort(self._item_numbers[index:]))),
+            stock_start_revision=max(int(self._revisions[index]), 1),
+        )
 
 
 def create_empty_withdrawals(region: str, revision: int, *, includes_prices: bool = True) -> WithdrawalList:
@@ -197,19 +199,18 @@ def _write_latest_as_rice_list(writer: Fields, record: Fields, start_index: int)
 
 
 @kernel
-def _write_stock_changes(work: Workspace, library: Library, request: Request, max_bytes: int) -> bool:
-    """Write the unavailable items in place of the earlier ones, and return whether they all fit."""
-    if request.protocol_level < _STOCK_LAG_LEVEL:
-        return False
+def _write_stock_changes(
+    work: Workspace, library: Library, request: Request, max_bytes: int, max_count: int
+) -> None:
+    """Write the items that have become unavailable, if they all fit `max_bytes` and `max_count`."""
+    if max_count < 0 or request.protocol_level < _STOCK_LIST_LEVEL:
+        return
     revisions = require_fragment(work.miss, library.fragments, Fragment.STOCK_REVISIONS, 0, 0, 0)
     index = bisect_right(revisions, request.catalog_revision) - 1
-    if index < 0:
-        return False
-    fields = require_fragment(work.miss, library.fragments, Fragment.STOCK_CHANGES, index, 0, 0)
-    if fields.length > max_bytes:
-        return False
-    write_bytes(work.output, fields)
-    return True
+    if index >= 0 and len(view_array(revisions, INT64)) - 1 - index <= max_count:
+        fields = require_fragment(work.miss, library.fragments, Fragment.STOCK_CHANGES, index, 0, 0)
+        if fields.length <= max_bytes:
+            write_bytes(work.output, fields)
 
 
 @kernel
@@ -226,9 +227,10 @@ def write_withdrawals(work: Workspace, library: Library, request: Request, max_e
             if fields.length <= max_earlier_bytes:
                 write_bytes(writer, fields)
                 if reads_rice_list:
+                    max_count = record.item_numbers.length // ITEM_NUMBER_SIZE - index - _MIN_SALE_ITEM_COUNT
+                    _write_stock_changes(work, library, request, max_earlier_bytes - fields.length, max_count)
                     return
-        if _write_stock_changes(work, library, request, max_earlier_bytes):
-            reads_rice_list = 0  # The latest items take their own field.
+        _write_stock_changes(work, library, request, max_earlier_bytes, MAX_EARLIER_WITHDRAWAL_COUNT)
     index = max(index, record.latest_index)
     start, end = ITEM_NUMBER_SIZE * index, record.item_numbers.length
     if reads_rice_list and end - start >= ITEM_NUMBER_SIZE * _MIN_RICE_COUNT:

@@ -319,10 +319,10 @@ class Feed:
             if may_have_sku(sku_list, (each.sku_code for each in excluded if each.sku_code)):
                 return None
             withdrawals = candidates.cache.withdrawals
-            has_gap = tile.catalog_revision < withdrawals.start_revision
-            # A gap in the withdrawals withholds the rows of a personal slate.
+            is_changed = withdrawals.may_be_withdrawn(tile.item_number, tile.catalog_revision)
+            # A personal slate's row is withheld after a change of its price too.
             if row is None or (
-                has_gap and row >= candidates.cache.library.slot_count and not candidates.is_in_stock[row]
+                is_changed and row >= candidates.cache.library.slot_count and not candidates.is_in_stock[row]
             ):
                 state, now = candidates.cache.state, self._clock.get_unix_time()
                 if tile.library_id != state.library_id:
@@ -339,7 +339,7 @@ class Feed:
                 is_withdrawn = withdrawals.may_be_unavailable(tile.item_number, tile.catalog_revision)
                 if has_new_price or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS:
                     return None
-                return remove_prices(tile) if has_gap else tile
+                return remove_prices(tile) if is_changed else tile
             if not candidates.is_in_stock[row] or candidates.get_offer_end(row) <= self.get_server_time():
                 return None
             return replace(

@@ -193,7 +193,8 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     sku_codes: tuple[SkuCodes, ...] = ()
     keeps_promoted_items: bool = False
     offer_ends: tuple[OfferEnd, ...] = ()
-    stock_lag: UInt53 = 0
+    stock_changes: bytes = b""
+    stock_start_revision: UInt53 = 0
 
 
 class UploadKind(IntEnum):

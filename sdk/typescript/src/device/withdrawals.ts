@@ -30,10 +30,11 @@ const WithdrawalsRecord = defineRecord(
 
 export class Withdrawals {
   startRevision = 0; // An item that changed at or before it may be missing.
-  stockLag = 0; // By this much, the list of unavailable items precedes `startRevision`.
+  private stockLag = 0; // By this much, the list of unavailable items precedes `startRevision`.
   private endRevision = 0;
   private libraryId: Uint8Array = NO_BYTES;
   // By item number, the revision and `unixTime` of the last response that listed it. The oldest is first.
+  // If it was then only repriced, the revision of the last other listing follows, or 0.
   private listings = new Map<number, number[]>();
 
   /** An install stores the list from before its response, which the cursor's record holds. */
@@ -60,10 +61,10 @@ export class Withdrawals {
 
   followCursor({ libraryId, catalogRevision, withdrawnItemNumbers, ...cursor }: SyncResponse): void {
     const isSameLibrary = areBytesEqual(libraryId, this.libraryId);
-    const { earlierWithdrawals, unixTime } = cursor;
+    const { earlierWithdrawals, unixTime, stockStartRevision } = cursor;
     let startRevision =
       earlierWithdrawals.length > 0 ? cursor.earlierWithdrawalStartRevision : cursor.withdrawalStartRevision;
-    let stockRevision = Math.max(startRevision - cursor.stockLag, 0);
+    let stockRevision = stockStartRevision || startRevision;
     if (isSameLibrary && stockRevision <= this.endRevision)
       stockRevision = Math.min(stockRevision, this.startRevision - this.stockLag);
     if (this.libraryId.length > 0 && !isSameLibrary) startRevision = stockRevision = catalogRevision;
@@ -71,24 +72,38 @@ export class Withdrawals {
       startRevision = Math.min(startRevision, this.startRevision);
     const latest = new Uint32Array(new Uint8Array(withdrawnItemNumbers).buffer);
     const listing = [catalogRevision, unixTime];
-    for (const itemNumber of [...decodeEarlierWithdrawals(earlierWithdrawals), ...latest]) {
+    const addListing = (itemNumber: number, value: number[]) => {
       this.listings.delete(itemNumber);
-      this.listings.set(itemNumber, listing);
-    }
+      this.listings.set(itemNumber, value);
+    };
+    for (const itemNumber of [...decodeEarlierWithdrawals(earlierWithdrawals), ...latest])
+      addListing(itemNumber, stockStartRevision ? [...listing, this.getStockRevision(itemNumber)] : listing);
+    for (const itemNumber of decodeEarlierWithdrawals(cursor.stockChanges)) addListing(itemNumber, listing);
     // The entries of an earlier SDK have no time.
     for (const [itemNumber, [revision, listingTime = 0]] of this.listings) {
       const isRecent = Math.abs(unixTime - listingTime) <= RETENTION_SECONDS;
       if (this.listings.size <= (isRecent ? MAX_ITEM_COUNT : MIN_ITEM_COUNT)) break;
+      startRevision = Math.max(startRevision, revision);
+      stockRevision = Math.max(stockRevision, this.getStockRevision(itemNumber));
       this.listings.delete(itemNumber);
-      stockRevision = Math.max(stockRevision, revision);
     }
     startRevision = Math.max(startRevision, stockRevision);
     this.stockLag = startRevision - stockRevision;
     [this.libraryId, this.startRevision, this.endRevision] = [libraryId, startRevision, catalogRevision];
   }
 
-  /** Return whether an item's offer at `revision` may no longer apply. With `stockLag`, a gap of only prices is ignored. */
-  mayBeWithdrawn(itemNumber: number, revision: number, stockLag = 0): boolean {
-    return revision < Math.max(this.startRevision - stockLag, this.listings.get(itemNumber)?.[0] ?? 0);
+  /** Return whether an item's offer at `revision` may no longer apply. */
+  mayBeWithdrawn(itemNumber: number, revision: number): boolean {
+    return revision < Math.max(this.startRevision, this.listings.get(itemNumber)?.[0] ?? 0);
+  }
+
+  /** Like `mayBeWithdrawn`, but it ignores what is known to be only a change of prices. */
+  mayBeUnavailable(itemNumber: number, revision: number): boolean {
+    return revision < Math.max(this.startRevision - this.stockLag, this.getStockRevision(itemNumber));
+  }
+
+  private getStockRevision(itemNumber: number): number {
+    const listing = this.listings.get(itemNumber);
+    return listing?.[2] ?? listing?.[0] ?? 0;
   }
 }

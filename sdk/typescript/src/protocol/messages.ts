@@ -213,7 +213,8 @@ export const SyncResponse = defineMessage("SyncResponse", {
   keepsPromotedItems: [45, BOOL],
   skuCodes: [50, defineRepeated(defineNested(SkuCodes), MAX_ROW_FIELD_COUNT)],
   offerEnds: [51, defineRepeated(defineNested(OfferEnd), MAX_ROW_FIELD_COUNT)],
-  stockLag: [52, UINT64],
+  stockChanges: [52, BYTES],
+  stockStartRevision: [53, UINT64],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 

@@ -41,7 +41,7 @@ export function decodeEarlierWithdrawals(content: Uint8Array): number[] {
   const itemNumbers = Array.from(decodeRiceList(content), (gap) => (itemNumber += gap + 1));
   check(
     itemNumbers.length <= MAX_EARLIER_WITHDRAWAL_COUNT && itemNumber < 2 ** 32,
-    `earlier_withdrawals must have at most ${MAX_EARLIER_WITHDRAWAL_COUNT} numbers below 2^32`,
+    `earlier_withdrawals and stock_changes must have at most ${MAX_EARLIER_WITHDRAWAL_COUNT} numbers below 2^32`,
   );
   return itemNumbers;
 }
@@ -77,7 +77,7 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
     check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);
   check(response.orderedItemNumbers.length % 4 === 0, "ordered_item_numbers has a partial number");
   check(response.withdrawnItemNumbers.length % 4 === 0, "withdrawn_item_numbers has a partial number");
-  decodeEarlierWithdrawals(response.earlierWithdrawals);
+  [response.earlierWithdrawals, response.stockChanges].forEach(decodeEarlierWithdrawals);
   check(
     listSizes.every((size) => size % 4 === 0),
     "item_numbers has a partial number",
