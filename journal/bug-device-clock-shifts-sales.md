@@ -23,12 +23,20 @@ Elsewhere, a clock that was set forward between runs by more than the uptime sti
 `Settings.Global.BOOT_COUNT`, Apple's `kern.bootsessionuuid` and Windows' registry value `BootId`. Public programs read all three. None of those lines ran on its platform,
 so a refusal gives an empty identifier, and the rule above applies.
 
-Two cases have no fix, because two histories give the device the same readings:
+A model-run review of the proofs showed that an ended sale still returned after a change of the clock and a reboot, although the app had run in between: only a sync stored a time.
+Both SDKs now also store a lower bound when a session ends, the app enters the background or the device closes. A later run starts no earlier, until the next sync. That costs one small commit each time.
+These moments do not depend on behaviour, and the record is never sent.
 
-| Case | It equals |
-|---|---|
-| A browser's clock is set forward by an hour | An hour of sleep, during which `performance.now` stops |
-| The clock is changed, and the phone reboots | A phone that was off for that much longer or shorter |
+The bound follows only from the last sync, the uptime and the monotonic clock. Storing the calendar's time would keep a wrong clock's error after its correction. So would storing
+the calendar's offset, if the reboot corrects the clock.
+
+These cases remain, because two histories give the SDK the same readings:
+
+| Case | It equals | What could tell them apart |
+|---|---|---|
+| A browser's clock is set forward by an hour | An hour of sleep, during which `performance.now` stops | On Windows, the review says, it does not stop. The SDK does not use that |
+| The clock is changed, and the phone reboots. The time is then wrong, but never before the stored bound | A phone that was off for that much longer or shorter | On Android, a receiver of `TIME_SET`. It was not built |
+| After a reboot or in a browser, a run sees a later calendar time, and the clock is then set back | A clock that was ahead, and was corrected | Nothing |
 
 An attempt without identifiers trusted the stored time whenever the uptime had not fallen. A clock that was set forward then had no effect, but a sale was wrong after a real reboot with a longer uptime, and after
 a clock's correction (`test_sale_follows_the_calendar_after_a_reboot_or_a_restore[early]` and `test_sale_follows_a_clock_that_is_corrected_after_an_offline_start`).

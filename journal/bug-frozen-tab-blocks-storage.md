@@ -27,6 +27,10 @@ Two designs were rejected without being built:
 - A new channel name, so that tabs of 0.3.0 get no messages. A visible one would then miss a logout, and show items that another tab has
   hidden. That replaces an error with a wrong answer.
 
+A model-run review of the proofs noted that the argument holds only once the old tab has begun its transaction, which our message causes. Sending only logouts, withdrawals and hidden items
+on the old channel would make that rare. We did not build it: tabs of 0.4.0 and 0.5.0 use that channel too, and would miss the other tabs' installs and events. A message that depends on a hidden
+item would also make the other tabs' work depend on behaviour. So this is a trade-off, and the bug stays open.
+
 Tests: `test_reset_that_timed_out_is_stored_once_the_storage_answers`,
 `test_history_that_is_stored_after_its_timeout_has_each_event_once`, `test_frozen_tab_reads_the_storage_only_after_it_resumes`, `test_opening_ends_while_an_older_tab_holds_a_transaction` and
 `test_write_that_succeeds_after_its_timeout_does_not_undo_a_withdrawal`.

@@ -22,11 +22,11 @@ the previous one, so a later recall or price needs no other mechanism.
 **Items that leave the library.** Both SDKs also removed the tile of an item that had left the device's blocks, whatever its offer. That rule predates `withdrawn_item_numbers`,
 which covers the whole catalog. Such a tile now stays like one from an earlier slate: for five minutes, unless its offer may have changed.
 
-**What has no fix.** A tile still goes if its new price does not fit the response. No bounded response can keep every tile. A request
-must not depend on which tiles are visible, so the response would have to give the price of every item that the device may show. Five thousand random prices of 20 bits
-take 12.5 KB, and an exchange has about 10 KB, so two such catalogs get the same response and differ in a tile's price. Keeping that tile would show a wrong price in one of them.
-A larger bound only moves that limit, because a product page can give a device a tile of any item, and a million prices exceed any response that every device can get.
-Keeping the tile without its price fails in the same way, for the items' availability. The guarantees state this as an assumption.
+**What has no fix.** A request must not depend on which tiles are visible, and a product page can give a device a tile of any item. A bounded response therefore cannot give every
+new price: 5,000 random prices of 20 bits take 12.5 KB, and an exchange has about 10 KB. The same holds for stock-outs, so a tile still goes if those alone exceed a response.
+
+We first concluded that a tile must also go if the prices overflow. A review of the proofs refuted that, because a sale changes no availability. Such a tile now
+[stays without its price](bug-sale-removes-tiles.md).
 
 The list of withdrawals ended far below that bound, at 64 items. [A later entry](bug-short-withdrawal-list.md) extends it.
 
@@ -38,7 +38,7 @@ The list of withdrawals ended far below that bound, at 64 items. [A later entry]
 | Limit of 65,536 | Kept, 2.4 KB | Kept, 4.2 KB | Kept, 4.9 KB | Removed, 5.5 KB |
 
 The tile still went at 30,000, where the device keeps only 16,384 items. The response grows with the changes, and devices of 0.5.0 refuse one with a longer list.
-So the trial only moved the limit, and we did not keep it. `tests/open_bugs/test_device_lacks_catalog_facts.py` shows the case.
+So the trial only moved the limit, and we did not keep it. `tests/open_bugs/test_device_lacks_catalog_facts.py` shows that limit with stock-outs.
 
 **Test.** `test_tiles_stay_with_current_prices_while_their_items_change_slots` and `tile-list.test.ts`. `test_tile_stays_after_its_item_has_left_the_library_until_its_offer_changes` and
-`test_tile_has_its_new_price_or_is_removed_while_the_changed_prices_exceed_one_response` cover the other two cases.
+`test_tile_has_its_new_price_or_none_while_the_changed_prices_exceed_one_response` cover the other two cases.

@@ -27,15 +27,17 @@ That review also showed that a new field in the digests' record broke a rolling 
 
 **Cost.** 4 bytes in each receipt, one digest for each upload, and one read for each version in each process. The epoch stores up to 17 bytes for each upload in those batches.
 A gateway node of 0.3.0 that was stopped during the upgrade [stays unready](bug-stopped-gateway-misses-upgrade.md) after that day, even if the catalog has not changed.
-One that keeps running without the store for that whole day calls tagged receipts invalid.
+One that keeps running without the store for that whole day calls tagged receipts invalid, and current SDKs then ask again.
 
-**Remaining.** A receipt on a version from before the end of that day has no tag, and relies on the 8 bits. No fix is possible: such a receipt holds nothing secret, so whatever tells
-the server that a device was in the batch tells that to any reader of the store.
-A digest under the receipt key would stop a reader without that key, but the promise to forget holds against the operator, who has the key and can sign an untagged receipt for any device and position. Any server that answers all such receipts rightly
-therefore reveals who was in the batch. More bits lower the error only as far as they identify devices. `tests/open_bugs/test_untagged_receipt_reads_counted.py` shows the wrong outcome.
+**Third fix.** A receipt on a version from before the end of that day has no tag. Once the digests are cut, the server cannot know its outcome: such a receipt holds nothing secret, and the operator can sign one
+for any device, so a server that answered all of them rightly would reveal who was in the batch. We took that for a proof that no fix exists. A model-run review of the proofs noted that the server need not guess.
+A receipt that matches only the 8 bits now stays `pending`. So does one for a batch without digests, which had an erased row and always read `counted`.
+
+Such a receipt never gets an outcome, even if its upload was counted, and keeps one of the device's 64 entries. That concerns only untagged receipts for a shard's last four batches before a recovery or restore.
+A new final status would free the entry, but apps that handle the documented statuses would not know it.
 
 The recovery also keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,
 because they are the same if the version was published and only one disk was lost, and it must then stay. A change of the protocol does, by making the disks differ: see [confirmed exposure](confirmed-exposure.md).
 
-**Test.** `test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced`, `test_replaced_batch_is_recognized_after_its_digests_expired` and
+**Test.** `test_untagged_receipt_is_not_counted_by_a_guess`, `test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced`, `test_replaced_batch_is_recognized_after_its_digests_expired` and
 `test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt` in `tests/admin/test_epochs.py`.

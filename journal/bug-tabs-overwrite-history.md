@@ -44,6 +44,9 @@ overwrites the earlier changes. It reads each commit within milliseconds. Coveri
 A further attempt, on the merge alone, started the second tab's edit at the first tab's base. That kept both hidden items. But if the older tab had missed only the
 second commit, which is the likelier race, it undid that tab's `unhideItem` and counted two impressions as four.
 
+That is no proof that no fix exists. A higher IndexedDB version ends the older tab's writes, because it closes its database. An earlier build did that. It also stops the syncs of every open tab up to 0.5.0,
+and a frozen one of those blocks the upgrade, and so every new tab. We chose their availability, and the bug stays open.
+
 Its `reset()` [left those edits on the disk](bug-older-tab-leaves-edits.md).
 
 Cost: One small entry for each save, until a tab opens alone. A hidden page writes five times as many bytes to IndexedDB, still a fixed number.
