@@ -22,4 +22,4 @@ a subtraction and a comparison. The device's stored list has a further field. A 
 item's tile is removed, as the reference says. The items of an older product page that have no tile yet are skipped after a sale.
 
 **Tests.** `test_available_tiles_stay_without_prices_after_a_sale_that_no_list_holds` and the two tests after it in `tests/device/test_withdrawals.py`, `tests/device/test_personal_slates.py`,
-`product-page.test.ts` and `personal-slates.test.ts`. Two tests required that a repriced tile is removed. They now require that it shows no old price, and that an unavailable one is removed.
+`product-page.test.ts` and `personal-slates.test.ts`. Three tests required that a repriced tile is removed. They now require that it shows no old price, and that an unavailable one is removed.

@@ -151,7 +151,7 @@ def test_blocks_without_current_prices_stay_hidden_after_a_restart_and_a_refusal
     phone.open_feed()
     last_tile, prices = phone.device.get_next_tiles(5000)[-1], reprice_items(catalog)
     phone.sync_again()
-    assert last_tile.price != prices[last_tile.item_id] and phone.device.refresh_tile(last_tile) is None
+    assert last_tile.price != prices[last_tile.item_id] and phone.device.refresh_tile(last_tile).price == ""
     phone.restart()
     tiles = phone.device.get_next_tiles(5000)
     assert 1024 <= len(tiles) < 4000 and all(tile.price == prices[tile.item_id] for tile in tiles)
