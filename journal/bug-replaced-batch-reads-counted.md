@@ -33,7 +33,7 @@ One that keeps running without the store for that whole day calls tagged receipt
 for any device, so a server that answered all of them rightly would reveal who was in the batch. We took that for a proof that no fix exists. A model-run review of the proofs noted that the server need not guess.
 A receipt that matches only the 8 bits now stays `pending`. So does one for a batch without digests, which had an erased row and always read `counted`.
 
-Such a receipt never gets an outcome, even if its upload was counted, and keeps one of the device's 64 entries. That concerns only untagged receipts for a shard's last four batches before a recovery or restore.
+Such a receipt never gets an outcome, even if its upload was counted, and keeps one of the device's 64 entries. That concerns only untagged receipts for a shard's last four batches before a recovery or restore (`tests/open_bugs/test_untagged_receipt_reads_counted.py`).
 A new final status would free the entry, but apps that handle the documented statuses would not know it.
 
 The recovery also keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,
