@@ -135,6 +135,7 @@ const KEPT_NAMES = [
   "saveHistory",
   "isTokenOutdated",
   "hasLock",
+  "runTransaction",
   "detailLag",
 ];
 const mangledNames = [
