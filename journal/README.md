@@ -127,6 +127,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Behind a load balancer, a store outage delayed syncs for minutes](bug-balancer-delays-failover.md)
 - [A device got a recalled item while all its gateway nodes were cut off from the store](bug-cut-off-gateway-nodes-serve-recalls.md)
 - [Two lost datagrams delayed a session's first sync by over a minute](bug-retry-budget-delays-plain-use.md)
+- [A background sync continued the failover of an earlier one](bug-background-sync-continues-old-failover.md)
+- [A load balancer kept isolated nodes beside current ones](bug-balancer-keeps-isolated-nodes.md)
+- [In an outage, each sync waited for every powered-off store node in turn](bug-failover-waits-for-each-store-node.md)
 
 </details>
 
@@ -264,6 +267,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A restore undid the erasures that its node had missed](bug-restore-misses-late-erasures.md)
 - [A resume took an uncommitted batch for the folded one](bug-resume-accepts-replaced-batch.md)
 - [A single node neither repaired nor reported a corrupt sector of its database](bug-single-node-hides-corrupt-sector.md)
+- [A single node wrote a corrupt page cache over its valid disk](bug-repair-overwrites-valid-disk.md)
 
 </details>
 
@@ -333,6 +337,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [One wrong clock of three removes counters from the report](bug-wrong-clock-hides-counters.md)
 - [A node with a wrong clock deleted replaced blobs at once](bug-wrong-clock-prunes-cache.md)
 - [Counters omitted returning shoppers' taps and first sessions](bug-counters-omit-returning-shoppers.md)
+- [The rule for weights of skips could undo a trial](bug-skip-rule-overrides-trial.md)
 
 </details>
 
@@ -529,6 +534,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A product returned after the order of a sold-out variant](bug-sold-out-variant-returns.md)
 - [An erasure without a bound was repeated on later uploads](bug-unbounded-erasure-repeated.md)
 - [After the upgrade, one vector of another dimension locked out the right ones](bug-unrecorded-vector-dimension.md)
+- [A product outlasted its last variant where another region still sold it](bug-default-region-outlasts-its-variants.md)
+- [Three browser tests replaced a method that the bundle had renamed](bug-tests-replace-mangled-method.md)
+- [Expiration dates did not reach devices after an upgrade](bug-upgrade-lacks-expiration-dates.md)
 
 </details>
 
@@ -677,6 +685,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Two tables filled a container's `/dev/shm`](bug-tables-fill-memory-directory.md)
 - [Python dropped the scope of a link-local address](bug-link-local-address.md)
 - [Swift on Linux read far into an oversized response, and could crash](bug-swift-reads-oversized-response.md)
+- [The check of SQLite's database could end the whole node](bug-database-check-ends-node.md)
+- [Swift on Linux took a proxy's status for the gateway's](bug-swift-takes-proxy-status.md)
 
 </details>
 
@@ -709,6 +719,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A review of the retry budget](review-retry-budget.md)
 - [A review of the server's speed changes](review-speed-changes.md)
 - [A review of the proofs behind the assumptions](review-proofs.md)
+- [A review of the promises that became weaker](review-promises.md)
 
 <details><summary>Bugs</summary>
 

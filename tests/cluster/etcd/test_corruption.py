@@ -64,10 +64,16 @@ async def test_corrupt_record_is_read_from_another_member_and_commits_on_it_agre
         store = cluster.stores.control
         assert await store.commit(expected={"head": None}, puts={"head": VALUE, "other": VALUE})
         await corrupt_first_member(cluster)
+        store.client.prefer_member(store.client.members[0])  # After a slow answer, it prefers another.
         assert await store.commit(expected={"head": VALUE}, puts={"head": b"next"})
         assert await store.get_value("head") == b"next"
-        assert await store.get_range("a", "z", 10) == [("head", b"next"), ("other", VALUE)]
-        assert "the record 'other' is corrupt" in caplog.text
+
+        async def read_corrupt_record():
+            store.client.prefer_member(store.client.members[0])
+            assert await store.get_range("a", "z", 10) == [("head", b"next"), ("other", VALUE)]
+            return "the record 'other' is corrupt" in caplog.text
+
+        await wait_until(read_corrupt_record)
 
 
 async def test_member_with_a_corrupt_copy_is_rebuilt(tmp_path):
