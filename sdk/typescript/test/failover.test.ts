@@ -53,3 +53,19 @@ test("a background sync does not continue the failover of an earlier one", async
   const levels = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body).protocolLevel);
   expect(levels.slice(0, 4)).toEqual([3, 259, 259, 515]);
 });
+
+test.each([
+  ["EHOSTUNREACH", true],
+  ["ECONNRESET", false],
+])("after two late failures with %s, a session tries again soon: %s", async (code, isRetried) => {
+  phone.device.requestSync();
+  await runFor(600);
+  phone.sent = [];
+  phone.answer = () =>
+    new Promise((_, reject) =>
+      setTimeout(reject, 2000, new TypeError("fetch failed", { cause: new Error(`connect ${code}`) })),
+    );
+  phone.device.startSession();
+  await runFor(10);
+  expect(phone.sent.length > 2).toBe(isRetried);
+});

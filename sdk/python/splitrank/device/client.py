@@ -339,13 +339,17 @@ class ProtocolClient:
                 self.scheduler.record_failure(sent.attempt, _STORAGE_RETRY_SECONDS)
         self._handle_change()
 
-    def handle_failure(self, request: Request, *, cause: str = "no response") -> None:
+    def handle_failure(
+        self, request: Request, *, cause: str = "no response", is_unreachable: bool = False
+    ) -> None:
+        """`is_unreachable` means EHOSTUNREACH, which a router reports as late as a gateway sheds."""
         if self.is_in_flight(request):
             self._log_error(cause)
             attempt = self._sent[request].attempt
             if request.datagram and not attempt.is_first:
                 self.scheduler.networks.clear_status()  # Overload causes no socket error, so probe at once.
-            self.scheduler.record_failure(attempt)
+            is_lost_host = is_unreachable and attempt.is_late and not request.datagram
+            self.scheduler.record_failure(attempt, 0.0 if is_lost_host else None)
             self._abandon_buffered_download(self._sent[request])
             self._handle_change()
 

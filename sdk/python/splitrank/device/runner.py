@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import math
 import ssl
@@ -154,7 +155,8 @@ class ClientRunner:
             if not isinstance(error, TransportError):
                 _logger.exception("unexpected error in a request to %s", request.path)
             self._tasks.pop(request, None)
-            self._client.handle_failure(request, cause=str(error))
+            is_unreachable = getattr(error.__cause__, "errno", None) == errno.EHOSTUNREACH
+            self._client.handle_failure(request, cause=str(error), is_unreachable=is_unreachable)
             self._handle_change()
 
 

@@ -249,8 +249,10 @@ export class Runner {
         await handleResponse(response);
       } catch (error) {
         const isGatewayFault = error === response || error instanceof ProtocolError;
-        if (scheduler.isOpen(attempt))
-          scheduler.recordFailure(attempt, isGatewayFault ? undefined : STORAGE_RETRY_SECONDS);
+        // A router reports a lost host as late as a gateway sheds a connection.
+        const isLostHost = attempt.isLate && !datagram && `${error}`.includes("EHOSTUNREACH");
+        const retrySeconds = isGatewayFault ? (isLostHost ? 0 : undefined) : STORAGE_RETRY_SECONDS;
+        if (scheduler.isOpen(attempt)) scheduler.recordFailure(attempt, retrySeconds);
         throw error;
       } finally {
         if (attempt.requestType !== "upload" && "status" in response && response.status < 300)
