@@ -431,7 +431,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.lateTime = s.now + 1
 		}
 		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
-		isFree := s.freeProbeCount > 0 && !isWorking
+		isFree := s.freeProbeCount > 0 && !isWorking && !(isSync && each.failureCount == 0 && s.isBudgetLimited())
 		isBudgetLow := each.budget.attemptCount == 1 && s.isBudgetLimited()
 		if last.route == datagramRoute && (isFree || isSync && (isBudgetLow || s.probeTime <= dueTime)) {
 			s.freeProbeCount--

@@ -496,8 +496,12 @@ export class Scheduler {
       // It leaves a silent gateway as soon as a datagram's round would.
       if (isFirst(last) && isSync && last.route === "https")
         schedule.lateTime = this.getTimeAfter(DATAGRAM_TIMEOUT_SECONDS);
-      const isFree = this.freeProbeCount > 0 && this.networks.getStatus() !== "working";
-      const isDue = this.probeTime <= dueTime || this.getBudgetCount(schedule) === 1;
+      const budgetCount = this.getBudgetCount(schedule);
+      const isFree =
+        this.freeProbeCount > 0 &&
+        this.networks.getStatus() !== "working" &&
+        (schedule.failureCount || budgetCount === Infinity);
+      const isDue = this.probeTime <= dueTime || budgetCount === 1;
       if (last.route === "datagram" && (isFree || (isSync && isDue))) {
         this.freeProbeCount--;
         this.probeTime = this.drawProbeTime();
