@@ -537,6 +537,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A product outlasted its last variant where another region still sold it](bug-default-region-outlasts-its-variants.md)
 - [Three browser tests replaced a method that the bundle had renamed](bug-tests-replace-mangled-method.md)
 - [Expiration dates did not reach devices after an upgrade](bug-upgrade-lacks-expiration-dates.md)
+- [A connect timeout made a session wait for minutes beside a running gateway](bug-connect-timeout-counts-as-shedding.md)
+- [Two powered-off gateways made a session wait for minutes](bug-lost-host-counts-as-shedding.md)
+- [A shop-wide sale removed the tiles of available items](bug-sale-removes-tiles.md)
 
 </details>
 
@@ -720,6 +723,9 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A review of the server's speed changes](review-speed-changes.md)
 - [A review of the proofs behind the assumptions](review-proofs.md)
 - [A review of the promises that became weaker](review-promises.md)
+- [Review of the fixes to the device SDKs and to learning](review-devices.md)
+- [Review of the failover, the lease and the retry budget](review-r-gateway.md)
+- [A review of the fixes to the store and recovery](review-store.md)
 
 <details><summary>Bugs</summary>
 

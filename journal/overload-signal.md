@@ -86,5 +86,5 @@ An unauthenticated notice of a few bytes would save the first part. It needs a n
 - **Gateways of 0.5.0** defer no first sync, so a surge meets them about as released apps do.
 - **An upload's early retry** still adds a quarter of attempts on a busy gateway. Retrying 0.5 s later avoids that, and [misses the upload p99 of 1 s](saved-gateway-lists.md#uploads). Nothing new was tried.
 
-**Changed tests.** `test_overload_recovery.py` had charged 0.2 of a sync for a refusal, from before the compiled transport, and nothing for a received packet. It now charges the measured 0.02 and no packet. With 0.2 its goodput would be 47% instead of over 90%.
+**Changed tests.** `test_overload_recovery.py` had charged 0.2 of a sync for a refusal, from before the compiled transport, and nothing for a received packet. It now charges the measured 0.02 and no packet. With 0.2 its goodput would be 47% instead of over 90%. A review called that a weaker check, so the tests now run with both costs, and three cases with 0.2 are expected failures.
 Its allowance for the retry budget falls from 245 to 30 s. The tests of the removed rules in `test_retry_budget.py` are replaced, and the generator has the new rules.
