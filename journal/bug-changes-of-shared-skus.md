@@ -10,8 +10,8 @@
 | A pending change stayed unapplied after an import had left its SKU to one product | Only a product that gets a SKU adopted changes | The import's commit applies them |
 | A removal without a version was reported as unknown, and removed the variant once the SKU stopped being shared | It stayed pending in the SKU's history | It is not recorded there |
 
-**Open.** A file adds a SKU. During its import, versioned changes reprice that SKU and then move it to another product, which gets that price too: nothing records that the first product had it. Recording that at the import's commit
-fixed it only if the changes followed the comparison, and was withdrawn. The other order needs the file's SKUs from every part. `test_change_of_a_sku_of_the_file_misses_its_next_product` is an expected failure.
+**[Fixed later](bug-sku-owners-beside-import.md).** A file adds a SKU. During its import, versioned changes reprice that SKU and then move it to another product, which gets that price too: nothing records that the first product had it. Recording that at the import's commit
+fixed it only if the changes followed the comparison, and was withdrawn. The other order needs the file's SKUs from every part.
 
 **Cost.** If the catalog has histories, an import's commit reads those of the names that changed meanwhile once more. No format changes.
 

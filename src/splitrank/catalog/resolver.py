@@ -38,6 +38,7 @@ from splitrank.catalog.source_versions import (
     apply_change,
     cancel_awaiting_changes,
     find_earlier_state,
+    get_replacing_skus,
     is_superseded,
     record_redirection,
 )
@@ -396,7 +397,16 @@ class Resolver:
         """`version` is 0 if it is unknown."""
 
         def is_earlier(change: AcceptedChange) -> bool:
-            return (change.is_pending or change.is_redirected) and change.source_version < version
+            if change.source_version >= version:
+                return False
+            if not change.is_redirected:
+                return change.is_pending
+            # If only a later import gave the SKU to this product, its file has superseded the change.
+            return change.import_count >= self._histories.import_count or any(
+                sku in (get_replacing_skus(each.patch) if each.patch else list_stated_skus(each.item))
+                for each in self._get_history(former_id).changes
+                if not each.is_unversioned
+            )
 
         def is_later(change: AcceptedChange) -> bool:  # It may have arrived while the SKU was shared.
             return change.is_pending or (change.is_redirected and 0 < version <= change.source_version)
