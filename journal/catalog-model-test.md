@@ -14,7 +14,7 @@ The model accepts two outcomes of a change beside an import that the manual leav
 
 ## Runs
 
-A history takes about 1.3 s with devices, and 0.35 s if the tiles are read from the stored items. CI runs 24 seeds with devices, and 12 that once failed without them. This runs 20,000 without devices:
+A history takes about 1.3 s with devices, and 0.35 s if the tiles are read from the stored items. CI runs 24 seeds with devices, and 24 that once failed without them. This runs 20,000 without devices:
 
 ```sh
 SPLITRANK_SEED_COUNT=20000 pytest -n auto tests/catalog/test_random_histories.py -k stores_the_items
@@ -29,13 +29,10 @@ The failures led to the fixes of [shared SKUs](bug-changes-of-shared-skus.md), [
 
 ## Open
 
-**The test does not pass 20,000 histories.** Of the last run's 19 failures:
+**The test does not pass 20,000 histories.** A [review](review-r-catalog.md) traced those 19, and fixed 16: see [the products of a SKU](bug-sku-owners-beside-import.md) and
+[the state that a file applies to](bug-import-applied-after-later-changes.md). It ran the seeds 0 to 6,499 while it made the fixes, and two more failed, which are fixed too. Only seeds 0 to 499 and the 21 that had failed ran on its last code.
 
 | Seeds | Cause |
 |---|---|
-| 1423, 1767, 8557, 9494, 14445 | An import applies its file to a state that already has the versioned changes which follow it. So a variant that the file adds inherits from them, or the file's selling price ends their sale |
-| 8166, 8356 | A change of a shared SKU beside an import is lost, if a further request gives that SKU to a product |
-| 2509, 2611, 8290, 15130, 15248 | Not traced. Each has a long round, so it may be [beyond the window](bug-late-change-beyond-window.md) |
-| 1503, 1603, 2863, 9449, 9490, 9616, 9997 | Not traced. Each has an import beside changes |
-
-The first kind needs the file applied to the state before those changes, which a history has within its window. That was not tried. `test_variant_of_the_file_inherits_nothing_from_a_later_change` is its expected failure.
+| 8290, 15130 | [Beyond the window](bug-late-change-beyond-window.md). They pass with a window of 1,000 changes |
+| 2863 | The file applies after a concurrent change without a version. `test_dates_without_a_version_restart_no_sale_that_the_file_ends` is its expected failure |

@@ -56,7 +56,7 @@ class Replay(NamedTuple):
 
 
 class _Dispute(NamedTuple):
-    owner_ids: Collection[str]  # The products that have a SKU in the file or in the catalog.
+    owner_ids: Collection[str]  # The products that have a SKU in the file or in the catalog, or have lost it.
     file_ids: Sequence[str]  # Those that have it in the file.
 
 
@@ -117,7 +117,6 @@ class PreparedImport:
                 )
                 owners.record_operation(operation)
         skus = history_names & product_ids.keys()
-        later.stored.load_names(disputes)
         disputes = {
             sku: each for sku, each in disputes.items() if later.stored.histories.get_history(sku).changes
         }
@@ -157,8 +156,10 @@ class PreparedImport:
         for sku, item_id in (each for part in self.parts for each in part.changed_skus):
             owner_ids[sku].add(item_id)
         stored.load_owners(owner_ids)
+        stored.load_names(owner_ids)
         for name, item_ids in owner_ids.items():
             item_ids.update(stored.list_owner_ids(normalize_sku(name)))
+            item_ids.update(item_id for _, item_id in stored.histories.get_history(name).releases)
         shared = {name: each for name, each in owner_ids.items() if 1 < len(each) <= MAX_OWNER_COUNT}
         if not shared:
             return {}
