@@ -81,6 +81,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The collapse in a surge, and the design of its fix](surge-collapse.md)
 - [A retry budget for each device](retry-budget.md)
 - [Devices that keep trying a lost gateway](saved-gateway-lists.md)
+- [An overloaded gateway says so](overload-signal.md)
 
 <details><summary>Bugs</summary>
 
@@ -130,6 +131,10 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A background sync continued the failover of an earlier one](bug-background-sync-continues-old-failover.md)
 - [A load balancer kept isolated nodes beside current ones](bug-balancer-keeps-isolated-nodes.md)
 - [In an outage, each sync waited for every powered-off store node in turn](bug-failover-waits-for-each-store-node.md)
+- [A revoked credential's request could share its successor's batch](bug-batch-mixes-credentials.md)
+- [A connect timeout made a session wait for minutes beside a running gateway](bug-connect-timeout-counts-as-shedding.md)
+- [Two powered-off gateways made a session wait for minutes](bug-lost-host-counts-as-shedding.md)
+- [Two tables filled a container's `/dev/shm`](bug-tables-fill-memory-directory.md)
 
 </details>
 
@@ -262,12 +267,13 @@ Each page records one design decision or one bug: the problem, the options that 
 - [`store status` created a SQLite store under the wrong user](bug-status-creates-store.md)
 - [Lost nodes stay members after a recovery that lost a file](bug-lost-file-blocks-departure.md)
 - [A slow first commit failed with "the leader changed"](bug-slow-first-commit.md)
-- [Folds waited minutes for a new validation set](bug-fold-waits-for-validator.md)
 - [Simultaneous rebuilds shrank five voters to three](bug-rebuilds-shrink-quorum.md)
 - [A restore undid the erasures that its node had missed](bug-restore-misses-late-erasures.md)
 - [A resume took an uncommitted batch for the folded one](bug-resume-accepts-replaced-batch.md)
 - [A single node neither repaired nor reported a corrupt sector of its database](bug-single-node-hides-corrupt-sector.md)
 - [A single node wrote a corrupt page cache over its valid disk](bug-repair-overwrites-valid-disk.md)
+- [A slow link of the leader stopped every upload](bug-slow-link-stops-writes.md)
+- [The check of SQLite's database could end the whole node](bug-database-check-ends-node.md)
 
 </details>
 
@@ -335,9 +341,11 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Two wrong clocks of five set the epoch below lost versions](bug-two-wrong-clocks-lower-the-epoch.md)
 - [One wrong clock of three lets erased devices upload](bug-wrong-clock-admits-erased-uploads.md)
 - [One wrong clock of three removes counters from the report](bug-wrong-clock-hides-counters.md)
-- [A node with a wrong clock deleted replaced blobs at once](bug-wrong-clock-prunes-cache.md)
 - [Counters omitted returning shoppers' taps and first sessions](bug-counters-omit-returning-shoppers.md)
 - [The rule for weights of skips could undo a trial](bug-skip-rule-overrides-trial.md)
+- [Counters and fixed models let orders decide beside a trial](bug-settings-let-orders-decide.md)
+- [An erasure without a bound was repeated on later uploads](bug-unbounded-erasure-repeated.md)
+- [Folds waited minutes for a new validation set](bug-fold-waits-for-validator.md)
 
 </details>
 
@@ -362,8 +370,6 @@ Each page records one design decision or one bug: the problem, the options that 
 - [One representation of a product](catalog-one-representation.md)
 - [One resolver for every writer](catalog-resolver.md)
 - [The model-based test of the catalog's writers](catalog-model-test.md)
-- [Timing a TypeScript call in the hostile server's check](hostile-server-thread-time.md)
-- [An overloaded gateway says so](overload-signal.md)
 
 <details><summary>Bugs</summary>
 
@@ -513,33 +519,24 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A Wix percentage gave a price of 1699.15 JPY](bug-wix-discount-has-fraction-of-yen.md)
 - [A Wix price update drops surcharges that are all equal](bug-wix-equal-surcharges.md)
 - [A Wix update changes the wrong variant if the variants have no SKU](bug-wix-variants-without-sku.md)
-- [A revoked credential's request could share its successor's batch](bug-batch-mixes-credentials.md)
 - [Changes of a SKU that two products had were lost, or reached the wrong one](bug-changes-of-shared-skus.md)
 - [An import lost the change of a SKU that a request had just moved](bug-journal-misses-moved-sku.md)
 - [A change that is older than an item's last 16 can give another result](bug-late-change-beyond-window.md)
 - [A null object beside one of its values cleared nothing](bug-null-object-beside-value.md)
 - [`skus` did not return a variant that was removed while it waited for a price](bug-removed-variant-keeps-waiting.md)
 - [An item that was sent back ended its other variants' sales](bug-resent-dates-end-other-sales.md)
-- [An unknown name with the code of a long SKU hid a wrong product](bug-sku-code-hides-product.md)
 - [A change by SKU reached only the first variant with that SKU](bug-sku-of-several-variants.md)
 - [`#N/A` in `item_group_id` merged all ungrouped products](bug-placeholder-group.md)
-- [A tile that moved during a press credited the neighbours](bug-press-ends-rest.md)
 - [A quotation mark merged the rows of a tab-separated file](bug-quotation-mark-merges-rows.md)
-- [A pull to refresh left a small shop's home feed blank](bug-refresh-empties-home-feed.md)
 - [Repeated rows of a shop's export became variants that no change reached](bug-repeated-export-rows.md)
-- [Counters and fixed models let orders decide beside a trial](bug-settings-let-orders-decide.md)
-- [The simulator lagged on an idle host](bug-simulator-lag.md)
 - [An update with the columns `sku,stock,price` changed nothing](bug-sku-file-skipped.md)
-- [A slow link of the leader stopped every upload](bug-slow-link-stops-writes.md)
-- [A product returned after the order of a sold-out variant](bug-sold-out-variant-returns.md)
-- [An erasure without a bound was repeated on later uploads](bug-unbounded-erasure-repeated.md)
 - [After the upgrade, one vector of another dimension locked out the right ones](bug-unrecorded-vector-dimension.md)
-- [A product outlasted its last variant where another region still sold it](bug-default-region-outlasts-its-variants.md)
-- [Three browser tests replaced a method that the bundle had renamed](bug-tests-replace-mangled-method.md)
-- [Expiration dates did not reach devices after an upgrade](bug-upgrade-lacks-expiration-dates.md)
-- [A connect timeout made a session wait for minutes beside a running gateway](bug-connect-timeout-counts-as-shedding.md)
-- [Two powered-off gateways made a session wait for minutes](bug-lost-host-counts-as-shedding.md)
-- [A shop-wide sale removed the tiles of available items](bug-sale-removes-tiles.md)
+- [An import applied its file to a state that had later changes](bug-import-applied-after-later-changes.md)
+- [Two new refusals hit files that 0.5.0 imported rightly](bug-option-titles-refused.md)
+- [A SKU's change was lost beside an import, or reached the wrong product](bug-sku-owners-beside-import.md)
+- [A report took Shopify's point-of-sale terminal for the device](bug-terminal-read-as-device.md)
+- [Three levels of `parent_id` listed a product without a price](bug-three-parent-levels.md)
+- [A node with a wrong clock deleted replaced blobs at once](bug-wrong-clock-prunes-cache.md)
 
 </details>
 
@@ -685,11 +682,16 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A tile outside the library missed the start of its sale](bug-unheld-tile-misses-sale.md)
 - [Leaving a page just after a session lost its upload](bug-upload-lost-on-leaving.md)
 - ["New device" reloaded each tab several times, and could replace the device twice](bug-storefront-reloads.md)
-- [Two tables filled a container's `/dev/shm`](bug-tables-fill-memory-directory.md)
 - [Python dropped the scope of a link-local address](bug-link-local-address.md)
 - [Swift on Linux read far into an oversized response, and could crash](bug-swift-reads-oversized-response.md)
-- [The check of SQLite's database could end the whole node](bug-database-check-ends-node.md)
 - [Swift on Linux took a proxy's status for the gateway's](bug-swift-takes-proxy-status.md)
+- [An unknown name with the code of a long SKU hid a wrong product](bug-sku-code-hides-product.md)
+- [A tile that moved during a press credited the neighbours](bug-press-ends-rest.md)
+- [A pull to refresh left a small shop's home feed blank](bug-refresh-empties-home-feed.md)
+- [A product returned after the order of a sold-out variant](bug-sold-out-variant-returns.md)
+- [A product outlasted its last variant where another region still sold it](bug-default-region-outlasts-its-variants.md)
+- [Expiration dates did not reach devices after an upgrade](bug-upgrade-lacks-expiration-dates.md)
+- [A shop-wide sale removed the tiles of available items](bug-sale-removes-tiles.md)
 
 </details>
 
@@ -724,8 +726,10 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A review of the proofs behind the assumptions](review-proofs.md)
 - [A review of the promises that became weaker](review-promises.md)
 - [Review of the fixes to the device SDKs and to learning](review-devices.md)
-- [Review of the failover, the lease and the retry budget](review-r-gateway.md)
+- [Review of the failover, the lease and the retry budget](review-failover.md)
 - [A review of the fixes to the store and recovery](review-store.md)
+- [A review of the fixes of the catalog and its readers](review-catalog-fixes.md)
+- [Timing a TypeScript call in the hostile server's check](hostile-server-thread-time.md)
 
 <details><summary>Bugs</summary>
 
@@ -740,5 +744,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A planted violation showed only in some histories](bug-checker-uncertain-history.md)
 - [The fleet's report assumed the time of a fault](bug-report-assumes-fault-time.md)
 - [Two tests failed on a starved machine although the product was right](bug-tests-that-depend-on-load.md)
+- [The simulator lagged on an idle host](bug-simulator-lag.md)
+- [Three browser tests replaced a method that the bundle had renamed](bug-tests-replace-mangled-method.md)
 
 </details>

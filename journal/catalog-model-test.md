@@ -29,7 +29,7 @@ The failures led to the fixes of [shared SKUs](bug-changes-of-shared-skus.md), [
 
 ## Open
 
-**The test does not pass 20,000 histories.** A [review](review-r-catalog.md) traced those 19, and fixed 16: see [the products of a SKU](bug-sku-owners-beside-import.md) and
+**The test does not pass 20,000 histories.** A [review](review-catalog-fixes.md) traced those 19, and fixed 16: see [the products of a SKU](bug-sku-owners-beside-import.md) and
 [the state that a file applies to](bug-import-applied-after-later-changes.md). It ran the seeds 0 to 6,499 while it made the fixes, and two more failed, which are fixed too. Only seeds 0 to 499 and the 21 that had failed ran on its last code.
 
 | Seeds | Cause |
