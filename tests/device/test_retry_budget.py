@@ -199,24 +199,24 @@ def test_end_of_a_session_shortens_no_retry_after():
 
 def test_shed_probe_of_an_unknown_network_is_the_last_attempt_before_the_wait():
     (session := Session()).scheduler.networks.clear_status()
-    *_, probe = session.poll_attempts(4)
+    *_, probe = session.poll_attempts(5)
     session.clock.now += 1
     session.scheduler.record_failure(probe)
     assert probe.route is Route.PROBE and not session.run_until(31)
 
 
-def test_session_that_ends_after_four_silent_datagrams_makes_the_next_one_probe_in_its_second_round():
+def test_session_that_ends_after_four_silent_datagrams_makes_the_next_one_probe_within_5_s():
     (session := Session()).run_until(11)
     session.scheduler.end_session()
     record = session.scheduler.networks.record
     session.scheduler = Scheduler(session.clock, Random(0), NetworkHistory(session.clock, record))
     session.scheduler.start_session()
-    assert session.run_until(12.5)[-1].route is Route.PROBE
+    assert session.run_until(16)[-1].route is Route.PROBE
 
 
-def test_unknown_network_gets_both_free_probes_after_the_first_round():
+def test_unknown_network_is_probed_from_the_third_round_on():
     (session := Session()).scheduler.networks.clear_status()
-    assert [each.failure_count for each in session.run_until(8) if each.route is Route.PROBE] == [1, 2]
+    assert [each.failure_count for each in session.run_until(20) if each.route is Route.PROBE] == [2, 3]
 
 
 def test_late_deferral_on_an_unknown_network_causes_no_probe():

@@ -67,6 +67,7 @@ const (
 	retryURLTimeoutSeconds      = 1.5
 	minIntervalFraction         = 0.25
 	freeProbeCount              = 2
+	probelessRoundCount         = 2
 	minFailoverAttemptCount     = 3
 	extraFailoverAttemptCount   = 12
 	failoverInProgress          = 0x100
@@ -431,7 +432,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.lateTime = s.now + 1
 		}
 		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
-		isFree := s.freeProbeCount > 0 && !isWorking && !(isSync && each.failureCount == 0 && s.isBudgetLimited())
+		isFree := s.freeProbeCount > 0 && !isWorking && !(isSync && each.failureCount < probelessRoundCount && s.isBudgetLimited())
 		isBudgetLow := each.budget.attemptCount == 1 && s.isBudgetLimited()
 		if last.route == datagramRoute && (isFree || isSync && (isBudgetLow || s.probeTime <= dueTime)) {
 			s.freeProbeCount--

@@ -69,7 +69,7 @@ UDP status unknown.
 
 If no datagram was answered on this network in two days or since a retry's socket error, a session's first
 probe is sent without that wait, also for an upload. So is its second, if the first timed out. A sync with a
-retry budget sends none in its first round, because a surge's deferral may be late. If a sync's probe
+retry budget sends none in its first two rounds, because a surge's deferral may be late. If a sync's probe
 succeeds, the device uses HTTPS on that network for 5 minutes, and eight times as long after each repetition,
 up to a day. After `invalid_token` it waits a minute, and only the first new token shortens that.
 """
@@ -98,6 +98,7 @@ _INITIAL_BUDGET_COUNT = 6
 _REFILLED_BUDGET_COUNT = 8
 _APP_URL_INDEX = 2  # In the device's ordered list.
 _FREE_PROBE_COUNT = 2
+_PROBELESS_ROUND_COUNT = 2  # Of a sync with a retry budget.
 _MIN_FAILOVER_ATTEMPT_COUNT = 3  # One URL may lead to several nodes.
 _EXTRA_FAILOVER_ATTEMPT_COUNT = 12
 _BACKOFF_FACTOR = 3
@@ -564,7 +565,9 @@ class Scheduler:
                 # It leaves a silent gateway as soon as a datagram's round would.
                 schedule.late_time = self._get_time_after(_DATAGRAM_TIMEOUT_SECONDS)
             is_free = self._free_probe_count > 0 and self.networks.get_status() is not UdpStatus.WORKING
-            is_free &= not (is_sync and not schedule.failure_count and self._is_budget_limited())
+            is_free &= not (
+                is_sync and schedule.failure_count < _PROBELESS_ROUND_COUNT and self._is_budget_limited()
+            )
             is_budget_low = schedule.budget.attempt_count == 1 and self._is_budget_limited()
             is_due = is_sync and (is_budget_low or self._probe_time <= due_time)
             if last.route is Route.DATAGRAM and (is_free or is_due):

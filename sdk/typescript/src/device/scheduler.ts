@@ -21,6 +21,7 @@ const INITIAL_BUDGET_COUNT = 6;
 const REFILLED_BUDGET_COUNT = 8;
 const APP_URL_INDEX = 2; // In the device's ordered list.
 const FREE_PROBE_COUNT = 2;
+const PROBELESS_ROUND_COUNT = 2; // Of a sync with a retry budget.
 const MIN_FAILOVER_ATTEMPT_COUNT = 3; // One URL may lead to several nodes.
 const EXTRA_FAILOVER_ATTEMPT_COUNT = 12;
 const FAILOVER_IN_PROGRESS = 0x100;
@@ -500,7 +501,7 @@ export class Scheduler {
       const isFree =
         this.freeProbeCount > 0 &&
         this.networks.getStatus() !== "working" &&
-        (schedule.failureCount || budgetCount === Infinity);
+        (schedule.failureCount >= PROBELESS_ROUND_COUNT || budgetCount === Infinity);
       const isDue = this.probeTime <= dueTime || budgetCount === 1;
       if (last.route === "datagram" && (isFree || (isSync && isDue))) {
         this.freeProbeCount--;
