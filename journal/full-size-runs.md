@@ -113,3 +113,22 @@ Its shards missed their deadline of 1.5 s several times, so the upload p99 was 2
 
 **The question.** On one host, [deferring a surge's excess](overload-signal.md) answered 40% fewer syncs than silence, with a lagging generator. What does it cost where packets have their real price, and does a tenfold surge now end?
 The smallest cluster for that has the three store nodes, two gateway nodes and eight generators.
+
+These are all runs, with three times 22,000 syncs a second. None lost or doubled an upload, or gave a wrong answer. The first four had one set of VMs, with 15% to 22% of steal time, and the others a second, with 3% to 7%.
+With *new* networks, the third of the returning devices that have a new address also have no UDP status: `benchmarks/alternatives/unknown_networks.patch`. The last column leaves out the first 20 s.
+
+| Commit | Design | Networks | Goodput; worst 10 s | Attempts a sync | Scrolling p99; over UDP (s) | Worst lag p99 (ms) | p99 afterwards (ms) |
+|---|---|---|--:|--:|--:|--:|--:|
+| 2931df1b | Silence, two attempts | Known | 58%; 51% | 2.05 | 44; 4.7 | 9 | 510 to 1,100 |
+| 2931df1b | | New | 18%; 8% | 3.02 | Unanswered | **520** | Unanswered |
+| 2e730b9a | Deferrals, six attempts | Known | 41%; 34% | 2.41 | 61; 55 | 10 | 660 to 1,800 |
+| 2e730b9a | | New | 13%; 5% | 3.69 | Unanswered | **640** | Unanswered |
+| 8e11bfdc | That, and no probe in the first round | Known | 58%; 50% | 2.09 | 41; 7.6 | 7 | 140 to 240 |
+| 8e11bfdc | | New | 52%; 47% | 4.41 | Unanswered | **5,700** | Unanswered |
+| The next | **Nor in the second** | New | 52%; 43% | 2.09 | 53; 9.5 | 11 | 380 to 410 |
+
+- **Deferrals cost a third of the goodput** on the same machines. The model was wrong that a deferral replaces the early retry: with a deferral for nearly every unserved session, each still sent two datagrams.
+- **With new networks, both designs collapsed,** so the earlier runs were too optimistic. The model had 52% for the deferrals. An unknown network's probe left before the deferral arrived, and 17,000 handshakes a second took the time for deferring.
+- **Wrong guess:** waiting for one round would suffice. 5,900 probes a second still tipped the gateways over, and their deferrals fell from 36,000 a second to 4,400. After two rounds, there are 300 to 1,900.
+- **The cost** is 2 to 5 s instead of 0.3 for a session's first sync on an unknown network that blocks UDP, by the rules. A device without a slate still probes at once. Three tests of the earlier rule now state this one.
+- **The margin is unknown.** Once deferrals fail, each session sends six attempts, so a somewhat greater surge may tip over too. The goodput fell steadily in the last run. No tenfold surge was run.

@@ -10,6 +10,7 @@ python -m benchmarks.independent_check --nodes 3 --faults overlapping --seed 4
 python -m benchmarks.independent_check --release build/release-0.2.0/source   # adds that release's SDKs
 python -m benchmarks.independent_check --release build/release-0.2.0/source --upgrade rolling   # or: backup
 python -m benchmarks.independent_check --nodes 3 5 --resume intact --partitions   # as root, in a private network namespace
+python -m benchmarks.independent_check --nodes 3 5 --images --tls --partitions    # also in a private mount namespace
 python -m benchmarks.independent_check.machines --help  # against separate machines
 python -m benchmarks.independent_check.hostile_server   # about 25 minutes, as root on Linux, on 8 idle cores
 ```
@@ -114,9 +115,9 @@ had since changed, and removals compared across a restore.
 
 ## Not covered
 
-- Full or corrupt disks, wrong server clocks and overload, and on one host partitions and power loss; see `benchmarks/fault_campaign.py` and `workloads/`.
+- Corrupt sectors, wrong server clocks and overload; see `benchmarks/fault_campaign.py` and `workloads/`.
 - The Gaussian mechanism, the noise's distribution, the order of tiles, previews, recalls and the gain on a validation set.
-- Gateways have no TLS, nor has the hostile server. TypeScript runs in Node with a storage of files, not in a browser. Only the Python SDK is
+- The hostile server has no TLS. TypeScript runs in Node with a storage of files, not in a browser. Only the Python SDK is
   killed at its commits.
 - Suspicions from reading that were not reproduced. Each needs a coincidence within about a second:
   - An old disk *copied* while its group was below its usual size, after a reseed or during two rebuilds, lists
@@ -516,3 +517,15 @@ The hostile server ran 35 attacks on each SDK with one pair, and 8 scenarios wit
 devices. That comparison sees only a difference of over 30 ms that holds for all five pairs. **One case failed**: in "skewed costs" over a WebSocket, one device sent an upload by POST, and another over the WebSocket.
 In ten more runs, that recurred once, on three of 50 active and one of 50 idle devices, each of which sent one more upload request. It is probably the retry of a late attempt, because this server answers an upload only after
 the pending sync. I did not confirm that, and so few cases cannot show whether it depends on behaviour.
+
+## Real disks and TLS
+
+With `--images`, each data directory is an ext4 image. A power loss stops the file system without writing its journal or page cache, and a full disk has a filler file for 3 to 14 s. Both hit some nodes, and then all.
+No command runs at the moment of a power loss. With `--partitions`, one fault now has three gateway nodes on the cut-off side and one on the other. With `--tls`, every client verifies the gateways' certificates.
+
+Both runs had 50b3508e and a selection of the faults. Each detected 64 of 64 planted violations, and had no violation. Two earlier attempts on two cores were stopped, because they were too slow.
+
+| Nodes | Seed | Faults | Acknowledged uploads |
+|--:|--:|---|--:|
+| 3 | 3 | 11: those five, two partitions, old and empty disks, a kill of all, and an outage with old disks | 8,678 |
+| 5 | 5 | 9: those five, old and empty disks beside lagging nodes, overlapping faults, and a restore | 11,543 |

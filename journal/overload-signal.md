@@ -75,7 +75,7 @@ Those runs had machines of different speeds. So one run with `--transport datagr
 
 **Wrong guess: a refusal costs what the early retry did.** It takes 4.7 µs to decrypt and seal, and 12.7 µs to send on loopback, where a sync took 226 µs at a low load and about 100 in a surge. A filtered retry takes neither.
 So the model overrates deferrals on this host. They are kept, because the old design's figure needs every device to know its network, and it cost 3.7% of lossy sessions a minute every day.
-An unauthenticated notice of a few bytes would save the first part. It needs a new packet type and a marker in the request, and was not built. No run used separate machines.
+An unauthenticated notice of a few bytes would save the first part. It needs a new packet type and a marker in the request, and was not built. [On separate machines](full-size-runs.md#deferrals-on-separate-machines), they cost a third of the goodput, and unknown networks needed a later probe.
 
 ## What stays missed
 
