@@ -274,6 +274,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A single node wrote a corrupt page cache over its valid disk](bug-repair-overwrites-valid-disk.md)
 - [A slow link of the leader stopped every upload](bug-slow-link-stops-writes.md)
 - [The check of SQLite's database could end the whole node](bug-database-check-ends-node.md)
+- [`store status` passed before a recovery could use a rebuilt disk](bug-healthy-before-promotion-is-recorded.md)
 
 </details>
 

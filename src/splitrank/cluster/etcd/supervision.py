@@ -152,6 +152,11 @@ class MemberSupervisor:
         is_confirmed = get_monotonic_time() - self._probe_time < _MAX_PROBE_AGE_SECONDS
         if self._state in VOTING_STATES and not is_confirmed:
             return f"no recent write confirms the role of {self._state}"
+        if (
+            self._state == "follower"
+            and GroupMember(self._config.name, self._member_id, False) in self._members
+        ):
+            return "learner"  # Until its record has the promotion, no recovery can start from this disk.
         return self._state
 
     def _end_outage(self) -> None:
