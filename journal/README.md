@@ -730,6 +730,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Review of the failover, the lease and the retry budget](review-failover.md)
 - [A review of the fixes to the store and recovery](review-store.md)
 - [A review of the fixes of the catalog and its readers](review-catalog-fixes.md)
+- [A review of the last changes of 0.5.1](review-late-changes.md)
 - [Timing a TypeScript call in the hostile server's check](hostile-server-thread-time.md)
 
 <details><summary>Bugs</summary>
