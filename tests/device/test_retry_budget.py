@@ -219,6 +219,20 @@ def test_unknown_network_is_probed_from_the_third_round_on():
     assert [each.failure_count for each in session.run_until(20) if each.route is Route.PROBE] == [2, 3]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stored state says that a sync was silent")
+def test_one_of_three_short_sessions_probes_an_unknown_network():
+    (session := Session()).scheduler.networks.clear_status()
+    attempts = []
+    for _ in range(3):
+        attempts += session.run_until(session.clock.now + 2)
+        session.scheduler.end_session()
+        session.clock.now += 600
+        record = session.scheduler.networks.record
+        session.scheduler = Scheduler(session.clock, Random(0), NetworkHistory(session.clock, record))
+        session.scheduler.start_session()
+    assert Route.PROBE in {each.route for each in attempts}
+
+
 def test_late_deferral_on_an_unknown_network_causes_no_probe():
     """On saturated machines, most deferrals arrive after the early retry."""
     (session := Session()).scheduler.networks.clear_status()

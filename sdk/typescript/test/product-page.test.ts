@@ -129,6 +129,7 @@ test("an available tile stays without its price after a shop-wide sale", async (
   expect(await sync(6, [1999], {})).toEqual(["", undefined, undefined, ""]);
   await phone.restart();
   expect(listPrices()).toEqual(["", undefined, undefined, ""]);
+  expect(phone.device.refreshTile(tiles[0])).toMatchObject({ regularPrice: "", salePrice: "" });
   expect(await sync(9, [], { stockStartRevision: 7 })).toEqual(Array(4).fill(undefined));
 });
 

@@ -5,6 +5,7 @@ import math
 import os
 import shutil
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 
@@ -25,15 +26,19 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def write_atomically(path: Path, content: bytes) -> None:
-    """Durably replace `path`, readable by its owner only. A crash leaves the old or the new content."""
+def write_atomically(path: Path, content: bytes, may_replace: Callable[[], bool] = lambda: True) -> None:
+    """Durably replace `path`, readable by its owner only. A crash leaves the old or the new content.
+
+    `may_replace` is called once the temporary file exists. If the directory is replaced later, this raises.
+    """
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
             file.write(content)
             file.flush()
             os.fsync(descriptor)
-        os.replace(temporary_name, path)
+        if may_replace():
+            os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)

@@ -310,9 +310,9 @@ async def test_member_saves_no_record_to_a_volume_that_hides_its_directory(tmp_p
         directory.mkdir()
         return hidden_position
 
-    def record_position(process, members, position=(0, 0)):
+    def record_position(process, members, position=(0, 0), **options):
         saved_positions.append(position)
-        save_members(process, members, position)
+        save_members(process, members, position, **options)
 
     monkeypatch.setattr(EtcdGroup, "fetch_members_position", mount_volume)
     monkeypatch.setattr(EtcdProcess, "save_members", record_position)
@@ -320,3 +320,24 @@ async def test_member_saves_no_record_to_a_volume_that_hides_its_directory(tmp_p
         await wait_until((tmp_path / "hidden").exists)
         await wait_until(lambda: sum(map(any, saved_positions)) >= len(cluster.configs))
     assert hidden_position not in saved_positions
+
+
+async def test_volume_that_is_mounted_while_a_record_is_saved_does_not_get_it(tmp_path, monkeypatch):
+    save_members, mounted_names = EtcdProcess.save_members, []
+
+    def mount_volume_and_save(process, members, position=(0, 0), **options):
+        if not (any(position) and process.directory == directory and not mounted_names):
+            return save_members(process, members, position, **options)
+        directory.rename(tmp_path / "hidden")
+        directory.mkdir()
+        try:
+            return save_members(process, members, position, **options)
+        finally:
+            mounted_names.append([each.name for each in directory.iterdir()])
+
+    monkeypatch.setattr(EtcdProcess, "save_members", mount_volume_and_save)
+    cluster = EtcdCluster(tmp_path / "cluster")
+    directory = cluster.get_store_directory(0) / "group-0"
+    async with cluster:
+        [names] = await wait_until(lambda: mounted_names)
+    assert "members.json" not in names

@@ -16,12 +16,12 @@ async def test_promoted_member_is_a_learner_until_its_record_says_otherwise(tmp_
     is_promoted, may_record = threading.Event(), threading.Event()
     save_members = EtcdProcess.save_members
 
-    def save_members_late(process, members, *arguments):
+    def save_members_late(process, members, *arguments, **options):
         is_rebuilt_node = process.directory.is_relative_to(cluster.get_store_directory(2))
         if is_rebuilt_node and sum(member.is_voter for member in members) == 3:
             is_promoted.set()
             may_record.wait(120)
-        save_members(process, members, *arguments)
+        save_members(process, members, *arguments, **options)
 
     async with EtcdCluster(tmp_path) as cluster:
         await write_value(cluster, "key")

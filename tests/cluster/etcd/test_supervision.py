@@ -383,7 +383,7 @@ async def test_group_restarts_after_a_promotion_that_no_node_has_recorded(tmp_pa
     promote_learner, promoted = EtcdGroup.promote_learner, asyncio.Event()
 
     async def block_after_promotion(group, member_id):
-        patch.setattr(EtcdProcess, "save_members", lambda *_: None)
+        patch.setattr(EtcdProcess, "save_members", lambda *_, **__: None)
         await promote_learner(group, member_id)
         promoted.set()
         await asyncio.Future()
@@ -466,7 +466,7 @@ async def test_crash_during_a_reseed_does_not_let_one_copy_acknowledge(tmp_path,
         reseeded.set()
         return await asyncio.Future()
 
-    def stop_before_members(*_):
+    def stop_before_members(*_, **__):
         reseeded.set()
         raise asyncio.CancelledError
 

@@ -171,7 +171,8 @@ class EtcdProcess:
         """Keep the directory mounted. The yielded function returns whether its path still leads to it."""
         descriptor = os.open(self.directory, os.O_RDONLY)
         try:
-            yield lambda: os.path.samestat(os.fstat(descriptor), self.directory.stat())
+            status = os.fstat(descriptor)  # A thread may call the function after the block.
+            yield lambda: os.path.samestat(status, self.directory.stat())
         finally:
             os.close(descriptor)
 
@@ -212,9 +213,15 @@ class EtcdProcess:
     def load_members_position(self) -> tuple[int, int]:
         return self._load_members_file().position
 
-    def save_members(self, members: tuple[GroupMember, ...], position: tuple[int, int] = (0, 0)) -> None:
+    def save_members(
+        self,
+        members: tuple[GroupMember, ...],
+        position: tuple[int, int] = (0, 0),
+        *,
+        may_replace: Callable[[], bool] = lambda: True,
+    ) -> None:
         content = _MembersFile(STORE_FORMAT_VERSION, members, position)
-        write_atomically(self._members_path, encode_checksummed(content))
+        write_atomically(self._members_path, encode_checksummed(content), may_replace)
 
     def load_voter_mark(self) -> VoterMark | None:
         try:
@@ -224,8 +231,10 @@ class EtcdProcess:
         except (FileNotFoundError, CorruptRecordError):
             return None
 
-    def save_voter_mark(self, mark: VoterMark) -> None:
-        write_atomically(self._voter_mark_path, encode_record("voter", msgspec.json.encode(mark)))
+    def save_voter_mark(self, mark: VoterMark, *, may_replace: Callable[[], bool] = lambda: True) -> None:
+        write_atomically(
+            self._voter_mark_path, encode_record("voter", msgspec.json.encode(mark)), may_replace
+        )
 
     def erase_log(self, members: tuple[GroupMember, ...], *, retains_copy: bool = False) -> None:
         """Record `members`, then erase etcd's files. A crash leaves all of those files or none.

@@ -570,7 +570,7 @@ class MemberSupervisor:
     async def _save_record(self, save: Callable[..., None], *arguments: object) -> None:
         """A record of the running member would make the member on a newly mounted volume unusable."""
         if self._is_same_directory():
-            await asyncio.to_thread(save, *arguments)
+            await asyncio.to_thread(save, *arguments, may_replace=self._is_same_directory)
 
     async def _kill_when_hung(self) -> float:
         def get_progress() -> object:
