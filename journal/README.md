@@ -693,6 +693,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A product outlasted its last variant where another region still sold it](bug-default-region-outlasts-its-variants.md)
 - [Expiration dates did not reach devices after an upgrade](bug-upgrade-lacks-expiration-dates.md)
 - [A shop-wide sale removed the tiles of available items](bug-sale-removes-tiles.md)
+- [A stored lag above the revision stopped Python's syncs](bug-lag-exceeds-revision.md)
 
 </details>
 

@@ -14,3 +14,13 @@ In the rolling upgrade from 0.4.0, `store status` once failed for 90 s. The caus
 nodes, under the test's load on two cores, the test passed. There, `store status` failed only for about 10 s after the crash of every
 node, because an aggregator had "no verdict within 1.5 s". The log of the failure has that message too. The upgrade tests now print
 each new output of that command.
+
+## Three more, from full runs beside other work
+
+Each failed once. The causes are inferred from the logs, and no one else has reviewed the last two changes.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_corrupt_record_is_read_from_another_member_and_commits_on_it_agree` | After a slow answer, the client preferred an intact member | It asks the corrupt one first |
+| `test_override_keeps_what_a_restarted_leader_has_applied_and_nothing_else` | The command's first poll took over 5 s while the nodes started, which it takes for a suspension | It waits until the node asks for the command |
+| `test_lists_menu_and_outline_are_readable` | Probably a scroll between two screenshots | It repeats the pair until both are equal and the tile has not moved |

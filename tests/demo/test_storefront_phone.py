@@ -263,8 +263,14 @@ async def test_lists_menu_and_outline_are_readable(page, tmp_path):
         )
         assert (await page.locator("#surface").bounding_box())["width"] > 250
     picture = page.locator(".liked .picture").first
-    clip = await picture.bounding_box() | {"height": 2}
-    outline = await page.screenshot(clip=clip | {"x": clip["x"] + 30, "width": 50})
-    await picture.evaluate("(each) => each.append(Object.assign(new Image(), { className: 'photo' }))")
-    assert await page.screenshot(clip=clip | {"x": clip["x"] + 30, "width": 50}) == outline
+
+    async def has_same_outline_with_photo():
+        """The page may still scroll after its resize. A photo that covers the outline never passes."""
+        await picture.evaluate("(each) => each.querySelector('.photo:not([src])')?.remove()")
+        box = await picture.bounding_box()
+        outline = await page.screenshot(clip=(clip := box | {"x": box["x"] + 30, "width": 50, "height": 2}))
+        await picture.evaluate("(each) => each.append(Object.assign(new Image(), { className: 'photo' }))")
+        return await page.screenshot(clip=clip) == outline and await picture.bounding_box() == box
+
+    await wait_until(has_same_outline_with_photo)
     await page.screenshot(path=tmp_path / "phone.png", full_page=True)

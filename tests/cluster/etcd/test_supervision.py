@@ -450,6 +450,7 @@ async def test_override_keeps_what_a_restarted_leader_has_applied_and_nothing_el
     for index in others:
         cluster.erase_disk(index)
     cluster.start(A, B, C)
+    await wait_for_state(cluster, leader, OVERRIDE_COMMAND)  # A slow first poll would count as a suspension.
     await override_waiting_members(cluster.configs[leader])
     await assert_on_every_member(cluster, "key")
     await assert_on_every_member(cluster, "uncommitted", None)

@@ -108,7 +108,7 @@ class Cache:
             feature_space=self.reported_feature_space,
             slate_counter=state.slate_counter,
             library_id=state.library_id,
-            catalog_revision=state.catalog_revision - (0 if state.continuation else state.detail_lag),
+            catalog_revision=max(state.catalog_revision - (0 if state.continuation else state.detail_lag), 0),
             block_count=state.block_count,
             vector_block_count=state.vector_block_count if self.reported_feature_space else 0,
             rules_digest=state.rules.digest,
